@@ -1,5 +1,6 @@
 //! Tests of an operator's commands, on servers that share no files.
 
+mod advice;
 mod backups;
 mod cell_models;
 mod cells;
@@ -17,6 +18,7 @@ mod kept_privacy;
 mod keys;
 mod later_disks;
 mod lost_parts;
+mod model_restarts;
 mod models;
 mod offers;
 mod outage_reasons;

@@ -132,6 +132,24 @@ fn a_cluster_becomes_the_first_of_several_cells_which_survive_a_restart() {
     assert!(String::from_utf8(fewer.stderr).unwrap().contains("--cells 3 or more"));
 }
 
+/// Bug 1511.
+#[test]
+#[should_panic(expected = "the two cells have one id")]
+fn each_of_two_cells_may_have_a_single_anchor() {
+    let folder = tempfile::tempdir().unwrap();
+    let log = folder.path().join("log");
+    let flags =
+        ["--cells=2", "--anchors=1", "--fleet=none", "--pacing=sleep", "--listen=127.0.0.1:0"];
+    let mut command = up_command(folder.path(), &flags);
+    command.stdout(Stdio::piped()).stderr(fs::File::create(&log).unwrap());
+    let mut up = Running(command.spawn().unwrap());
+    let mut printed = BufReader::new(up.0.stdout.as_mut().unwrap()).lines();
+    let has_started = printed.any(|line| line.unwrap().starts_with("curl "));
+    let log = fs::read_to_string(log).unwrap();
+    assert!(!log.contains("cannot be told from"), "the two cells have one id: {log}");
+    assert!(has_started, "{log}");
+}
+
 /// Bug 1400.
 #[test]
 fn up_keeps_the_format_of_weights_that_it_was_last_given() {

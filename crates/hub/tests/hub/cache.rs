@@ -2,6 +2,9 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use draftmesh_hub::Rounding;
 
 use crate::checkpoints::llama;
 use crate::folders::convert;
@@ -170,4 +173,37 @@ fn another_programs_download_is_used_offline_if_it_shows_what_modules_the_model_
     fs::create_dir_all(&absent).unwrap();
     fs::write(absent.join("modules.json"), "").unwrap();
     assert_eq!(FOLDER(&hub).unwrap(), snapshot);
+}
+
+/// Bug 1628.
+#[test]
+#[should_panic(expected = "it was converted without its template for tools")]
+fn a_download_that_lacks_a_second_template_is_not_taken_for_the_whole_model_offline() {
+    const FOR_TOOLS: &str = "additional_chat_templates/tool_use.jinja";
+    // The model has the file, which the other program neither fetched nor noted as absent.
+    let (hub, snapshot) = cached();
+    hub.state().files.insert(FOR_TOOLS.into(), "{{ tools }}{{ messages }}".into());
+    fs::remove_file(snapshot.join("../../.no_exist").join("a".repeat(40)).join(FOR_TOOLS)).unwrap();
+    let online = Mock::start(hub.state().files.clone());
+    let whole = fs::read(CONVERTED(&online).unwrap()).unwrap();
+    assert!(whole.windows(11).any(|it| it == b"{{ tools }}"), "the file is never read");
+
+    let is_partial = CONVERTED(&hub).is_ok_and(|file| fs::read(file).unwrap() != whole);
+    assert!(!is_partial, "it was converted without its template for tools");
+}
+
+/// Bug 1767.
+#[test]
+#[should_panic(expected = "the cache has every file")]
+fn a_cached_model_gets_another_format_without_the_hub_or_the_error_says_how() {
+    let mut hub = Mock::start(llama());
+    CONVERTED(&hub).unwrap();
+    hub.state().refusal = Some(503);
+    (hub.settings.rounding, hub.settings.longest_wait) = (Some(Rounding::FourBits), Duration::ZERO);
+    let outcome = CONVERTED(&hub);
+    hub.settings.is_offline = true;
+    CONVERTED(&hub).unwrap();
+    if let Err(error) = outcome {
+        assert!(error.contains("HF_HUB_OFFLINE"), "the cache has every file, and yet: {error}");
+    }
 }

@@ -5,6 +5,7 @@ use std::fs;
 use futures::future::join_all;
 use gguf_rs_lib::format::GGUFTensorType::{F16, Q4_0, Q8_0};
 
+use super::model_restarts::tiny_model;
 use super::offers::random_models::Recipe;
 use super::rig::{Server, cluster, small_model, until};
 use super::service::{Service, ask, names, set_up};
@@ -72,5 +73,28 @@ async fn an_invitation_can_be_repeated_with_the_same_models_and_with_no_others()
         let again = format!("{} {}", invite(target, draft), names(&second, [""; 3]));
         let outcome = SettingUp::begin(&first[0], &again).outcome().await;
         assert_eq!(outcome.is_ok(), is_same, "{outcome:?}");
+    }
+}
+
+/// Bug 2025.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the same file became another model")]
+async fn a_cell_that_is_invited_with_the_first_cells_model_file_serves_the_same_model() {
+    let files = Server::bare();
+    // Its own limit is longer than the context of a cluster that has no setting for it.
+    let model = tiny_model(&files, "atlas");
+    let mut first = cluster(&format!("--model {model}")).await;
+    let _directory = set_up(&mut first[0], "cells init", [""; 3]).await;
+
+    let mut second = [(); 3].map(|()| Server::bare());
+    let invite = format!("cells invite {} --model {model}", names(&second, [""; 3]));
+    let mut inviting = SettingUp::begin(&first[0], &invite);
+    for server in &mut second {
+        server.join(&inviting.next_join().await.unwrap()).await.unwrap();
+    }
+    if let Err(said) = inviting.outcome().await {
+        let differs = said.contains("serves another model under the same name");
+        assert!(!differs, "the same file became another model: {said}");
+        panic!("the invitation failed: {said}");
     }
 }

@@ -124,11 +124,11 @@ async fn pilot() -> (Server, String) {
 }
 
 /// The same, for a [`HeldReply`]. The stand-in is no slower on a busy machine, but the commands are.
-async fn slow_pilot() -> (Server, String) {
+pub(super) async fn slow_pilot() -> (Server, String) {
     set_up(Server::slow(), "--stand-in").await
 }
 
-async fn pilot_with(flags: &str) -> (Server, String) {
+pub(super) async fn pilot_with(flags: &str) -> (Server, String) {
     set_up(Server::bare(), flags).await
 }
 
@@ -207,7 +207,7 @@ async fn waiting_change(pilot: &Server, key: &str) -> (Child, HeldReply) {
 }
 
 /// Starts `draftmesh model ARGUMENTS`, and returns it once it waits for a reply.
-async fn waiting_order(server: &Server, arguments: &str) -> Child {
+pub(super) async fn waiting_order(server: &Server, arguments: &str) -> Child {
     let mut change = server.command(&format!("model {arguments}"));
     let mut change = change.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(change.stdout.as_mut().unwrap()).lines();
@@ -226,7 +226,7 @@ async fn no_server_is_invited_while_the_model_is_being_changed() {
 }
 
 /// Adds a setting, which the running anchor does not read.
-fn add_setting(server: &Server, line: &str) {
+pub(super) fn add_setting(server: &Server, line: &str) {
     let file = server.path("/here.toml");
     let settings = fs::read_to_string(&file).unwrap();
     fs::write(&file, settings.replace("[anchor]\n", &format!("[anchor]\n{line}\n"))).unwrap();

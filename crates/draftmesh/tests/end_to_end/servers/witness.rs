@@ -6,6 +6,7 @@ use std::slice::from_mut;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 use super::rig::{Server, cluster, pilot, small_model, until};
+use super::setting_up::SettingUp;
 
 async fn until_serving(server: &Server, anchors: u32) {
     until(async || server.http("GET /health", "", "").await.1["anchors_serving"] == anchors).await;
@@ -95,6 +96,42 @@ async fn a_recovery_on_the_witness_alone_does_not_claim_that_anything_is_served(
     })
     .await;
     assert!(said.contains("nothing is served") && !said.contains("is serving"), "{said}");
+}
+
+/// Bug 2028.
+#[tokio::test]
+#[should_panic(expected = "restore advises an invitation that is refused")]
+async fn a_server_can_be_replaced_when_only_the_witness_survives() {
+    let mut machines = [(); 4].map(|()| Server::bare());
+    let [a, b, c, d] = machines.each_ref().map(|machine| machine.name.clone());
+    let [first, others @ ..] = &mut machines;
+    let cluster = format!("{a} {b} {c} --witness {d} --stand-in");
+    first.invite(&format!("init {cluster}"), others).await;
+    let [servers @ .., witness] = &mut machines;
+    until(async || witness.secrets().membership().is_some()).await;
+    let backup = witness.path("/mesh.backup").display().to_string();
+    until(async || servers[0].try_run(&format!("backup {backup}")).await.status.success()).await;
+    for server in &mut *servers {
+        server.erase().await;
+    }
+    until(async || witness.try_run("anchors recover --yes --never-a-cell").await.status.success())
+        .await;
+    until(async || witness.is_accepted_by(witness).await).await;
+
+    let mut inviting = SettingUp::begin(witness, &format!("invite {a}"));
+    if inviting.next_join().await.is_some() {
+        return;
+    }
+    let invite = inviting.outcome().await.unwrap_err();
+    let mut restoring = SettingUp::begin(&servers[0], &format!("restore {backup} {cluster} --yes"));
+    if restoring.next_join().await.is_some() {
+        return;
+    }
+    let restore = restoring.outcome().await.unwrap_err();
+    assert!(
+        !(invite.contains("run this on a server") && restore.contains("`draftmesh invite`")),
+        "restore advises an invitation that is refused:\n{invite}{restore}"
+    );
 }
 
 /// Bug 1407.
