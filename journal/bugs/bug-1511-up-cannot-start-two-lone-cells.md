@@ -1,6 +1,6 @@
 # Bug 1511: `up` cannot start two cells of one anchor each (open)
 
-**Found by** a run of `up` with those flags.
+**Found by** an earlier check, whose circumstances were not recorded.
 
 **How it shows.** `up --cells 2 --anchors 1` fails with "that lone anchor cannot be told from cell-0".
 
