@@ -26,7 +26,7 @@ No record of a private chat expires while a cell is out of the directory's reach
 ## The later fix
 Cells keep notes from ledger version 22 on, so in release 0.4.0 the bug remained in a cell whose upgrade was unfinished. No cell serves at an earlier version any more, and the gateway's own memory of missed turns has been deleted.
 
-The first option above was taken after all, in a form that lets open chats keep their peers: [a history is private unless it is known to be open](../known-histories.md). A record that expires too early therefore no longer opens a later turn, which also cured [the cost](bug-1638-waiting-records-kept-private-chats-out.md).
+The first option above was taken after all, in a form that lets open chats keep their peers: [a history is private unless it is known to be open](../known-histories.md). A record that expires too early therefore no longer opens a later turn. [The cost](bug-1638-waiting-records-kept-private-chats-out.md) remains.
 
 ## Tests
 - `the_directory_hears_of_a_turn_that_it_missed_although_every_gateway_has_restarted`

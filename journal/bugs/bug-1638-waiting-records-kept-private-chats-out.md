@@ -6,12 +6,12 @@ It was the stated cost of the fix for [bug 1343](bug-1343-missed-turns-are-lost-
 ## Cause
 The unread cell might have run a later turn of any chat, and that chat's record was all that kept its next turn private.
 
-## Fix
-A later turn is now private [by its history](../known-histories.md). Records still wait for an unread cell while they fill under half of their room. Beyond that, those that are over a day old expire, oldest first and a minute's worth in each round.
-An alert was suggested instead, but it would not have kept anyone from being refused. Never waiting would have been simpler, but waiting is free while there is room.
+## What was tried
+Since a later turn is now private [by its history](../known-histories.md), records that were over a day old were allowed to expire once half of their room was full.
+A second reading showed that this broke P19. A chat can go on for over a day only in the unread cell. If its record then gives way, and its first question is asked again with no request for privacy, that question is open.
+A refusal is the safe side, so the change was taken back, and the bug is open. `cells forget` ends the wait.
 
-## Cost
-Suppose that a chat goes on for over a day only in the unread cell, and its record gives way. If its first question is then asked again by itself, with no request for privacy, that question is open.
+A cure might let the records expire, and run every chat as private until the cell has been read, as `cells forget` does for a day.
 
 ## Test
-`records_that_wait_for_an_unread_cell_never_keep_a_new_private_chat_out`
+`records_that_wait_for_an_unread_cell_never_keep_a_new_private_chat_out` is expected to fail.

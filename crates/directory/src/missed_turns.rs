@@ -1,8 +1,7 @@
 //! Takes in the turns that cells have run without the directory, so that they prolong their chats' records.
 //!
 //! A cell commits its note of such a turn together with the turn, so no gateway need remember it. The records of
-//! private chats age only up to the last time at which every cell had been asked for its notes, while they
-//! fill under half of their room.
+//! private chats age only up to the last time at which every cell had been asked for its notes.
 
 use std::convert::Infallible;
 use std::time::Duration;

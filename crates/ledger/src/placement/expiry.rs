@@ -38,7 +38,8 @@ pub(super) fn time_outs(state: &State, now: Duration, settings: &Settings) -> Ve
     overdue.map(|(&stream, it)| Decision::TimeOut { stream, last_token: it.last_token }).collect()
 }
 
-/// Forgets the records that are too old at `now`, which is a time by the expiry clock.
+/// Forgets the records that are too old at `now`, which is a time by the expiry clock. The age of a private
+/// chat's record counts only up to `turns_heard_until`, since the chat may have had a turn after that.
 pub(super) fn expiries(
     state: &State,
     now: Duration,
@@ -50,12 +51,11 @@ pub(super) fn expiries(
     // dropped early. Refusals may take a quarter of `storage_bytes`. Beyond that, the account that
     // is charged most loses its oldest.
     let quarter = settings.storage_bytes / 4;
-    let chats_now = now.min(private_chats_age_until(state, turns_heard_until, settings));
     for (records, now, life, most_bytes) in [
         (Records::EndedStreams, now, settings.retention, u64::MAX),
         (Records::Tombstones, now, TOMBSTONE_LIFE, u64::MAX),
         (Records::Refusals, now, REFUSAL_LIFE, quarter),
-        (Records::PrivateChats, chats_now, settings.privacy_memory, u64::MAX),
+        (Records::PrivateChats, now.min(turns_heard_until), settings.privacy_memory, u64::MAX),
     ] {
         let (oldest, charges) = state.records(records);
         let old = now.checked_sub(life).filter(|&time| oldest.is_some_and(|it| it <= time));
@@ -68,19 +68,4 @@ pub(super) fn expiries(
         decisions.extend(expired.map(|expired| Decision::Expire { records, expired }));
     }
     decisions
-}
-
-/// The age of a private chat's record counts only up to `turns_heard_until`, since a cell may have run a turn after
-/// that. But such records must not fill their room and keep new private chats out. Beyond half of it, the oldest
-/// expire when they usually would. Their chats' later turns stay private, since no gateway knows their histories.
-fn private_chats_age_until(
-    state: &State,
-    turns_heard_until: Duration,
-    settings: &Settings,
-) -> Duration {
-    const DROPPED_IN_A_ROUND: Duration = Duration::from_secs(60);
-    let (oldest, charges) = state.records(Records::PrivateChats);
-    let is_half_full = charges.total() > settings.storage_bytes / 8;
-    let next = oldest.filter(|_| is_half_full).map(|it| it + DROPPED_IN_A_ROUND);
-    next.map_or(Duration::ZERO, |it| it + settings.privacy_memory).max(turns_heard_until)
 }

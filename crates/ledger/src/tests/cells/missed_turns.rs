@@ -46,20 +46,25 @@ fn a_turn_that_the_directory_missed_keeps_its_chat_private_however_late_it_is_he
     assert_eq!(levels, [Privacy::Private, Privacy::Open, Privacy::Open]);
 }
 
+/// Bug 1638.
 #[test]
+#[should_panic(expected = "have filled their room")]
 fn records_that_wait_for_an_unread_cell_never_keep_a_new_private_chat_out() {
     let mut directory = Cluster::directory();
-    directory.settings.storage_bytes = 4 * 100 * crate::state::PrivateChats::record_bytes(22);
+    directory.settings.storage_bytes =
+        4 * 100 * crate::state::PrivateChats::record_bytes(crate::VERSION);
     directory.planner =
         Planner::new(&Settings { role: crate::Role::Directory, ..directory.settings.clone() });
     for chat in 0..120 {
         let turn = Some(OpenStream { privacy: Privacy::Private, ..opening(chat) }.turn());
         let request = RouteRequest { account: AccountId(0), claim: None, turn };
         assert_eq!(directory.route(request).map(drop), Ok(()), "chat {chat}");
+        let (_, charges) = directory.state.records(crate::decision::Records::PrivateChats);
+        let room = directory.settings.storage_bytes / 4;
+        assert!(charges.total() < room, "the records have filled their room");
         directory.pass_hours(1);
     }
-    assert!((72..120).all(|chat| directory.level_on_record(chat) == Privacy::Private));
-    assert_eq!(directory.level_on_record(60), Privacy::Open);
+    assert!((0..120).all(|chat| directory.level_on_record(chat) == Privacy::Private));
 }
 
 #[test]
