@@ -20,6 +20,15 @@ const LONGEST_CYCLE: usize = 8;
 
 /// `root` and every schema within it, once each.
 pub(super) fn all(root: &Value) -> Vec<&Map<String, Value>> {
+    within(root, &NAMED)
+}
+
+/// [`all`] the schemas but the definitions to which nothing refers.
+pub(super) fn in_use(root: &Value) -> Vec<&Map<String, Value>> {
+    within(root, &["properties", "patternProperties"])
+}
+
+fn within<'a>(root: &'a Value, with_names: &[&str]) -> Vec<&'a Map<String, Value>> {
     let (mut found, mut seen, mut pending) = (Vec::new(), HashSet::new(), vec![root]);
     while let Some(value) = pending.pop() {
         let Some(schema) = value.as_object().filter(|&it| seen.insert(std::ptr::from_ref(it)))
@@ -30,7 +39,9 @@ pub(super) fn all(root: &Value) -> Vec<&Map<String, Value>> {
         for (keyword, value) in schema {
             match (keyword.as_str(), value) {
                 ("$ref", Value::String(reference)) => pending.extend(look_up(root, reference)),
-                (it, Value::Object(named)) if NAMED.contains(&it) => pending.extend(named.values()),
+                (it, Value::Object(named)) if with_names.contains(&it) => {
+                    pending.extend(named.values())
+                }
                 (it, Value::Array(listed)) if UNNAMED.contains(&it) => pending.extend(listed),
                 (it, only) if UNNAMED.contains(&it) => pending.push(only),
                 _ => {}

@@ -89,6 +89,10 @@ fn a_format_that_asks_nothing_more_of_a_string_is_served() {
         (string("format", "password"), r#""a""#),
         (json!({"type": "string", "format": "cuid", "pattern": "^c"}), r#""c""#),
         (json!({"type": ["integer", "null"], "format": "int64"}), "1"),
+        (json!({"anyOf": [{"type": "integer"}, {"type": "null"}], "format": "int64"}), "1"),
+        (json!({"$ref": "#/$defs/n", "format": "int64", "$defs": {"n": {"type": "integer"}}}), "1"),
+        (json!({"type": "string", "enum": ["a", "b"], "format": "enum"}), r#""a""#),
+        (json!({"type": "integer", "$defs": {"unused": string("format", "byte")}}), "1"),
     ] {
         assert!(allows(&schema, value), "{schema}");
     }
