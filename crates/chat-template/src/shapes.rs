@@ -60,10 +60,15 @@ fn opened_by_user(mut messages: Vec<Message>) -> Vec<Message> {
     alternating(messages)
 }
 
-/// An empty message of the user's cannot be left out, since the speakers must alternate.
+/// An empty message of the user's cannot be left out, since the speakers must alternate. Some templates
+/// also want a question before a result that answers no call.
 fn no_empty_questions(mut messages: Vec<Message>) -> Vec<Message> {
     for question in messages.iter_mut().filter(|it| it.role == Role::User && is_blank(it)) {
         question.content = "...".into();
+    }
+    let first_question = messages.iter_mut().find(|it| it.role == Role::User);
+    if let Some(result) = first_question.filter(|it| it.content.starts_with("<tool_response>")) {
+        result.content.insert_str(0, "...\n\n");
     }
     messages
 }

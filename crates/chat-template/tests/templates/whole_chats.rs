@@ -231,3 +231,13 @@ fn whether_a_continued_reply_may_think_is_read_from_its_prompt() {
         assert_eq!(format.reasoning, expected, "{text}");
     }
 }
+
+#[test]
+fn a_chat_that_opens_with_a_result_is_given_a_question_if_its_template_wants_one() {
+    let wants_a_question = "{% set at = namespace(asked=false) %}\
+        {% for it in messages if it.role == 'user' and not it.content.startswith('<tool_response>') %}\
+        {% set at.asked = true %}{% endfor %}{{ raise_exception('no question') if not at.asked }}";
+    let template = template(&[wants_a_question, &calling(CALL)].concat());
+    let found = with_tools(&template, &chat("SRCR"));
+    assert!(found.contains("user:...\n\n<tool_response>\ntext1;\n</tool_response>"), "{found}");
+}
