@@ -145,7 +145,10 @@ pub(crate) async fn run(mut flags: Flags) -> Result<()> {
     }
     match recipients.len() {
         0 => println!("Copy the three .pem files to every other node's secrets folder."),
-        _ => println!("Copy gateway.pem to any machine that runs a gateway and no anchor."),
+        _ => println!(
+            "Copy gateway.pem and authority.pem to any machine that runs a gateway and no anchor. \
+             If it runs an earlier release than the anchors, upgrade it first."
+        ),
     }
     Ok(())
 }
