@@ -169,16 +169,23 @@ async fn add(
 }
 
 /// Each cell decides by its own copy of the layout which streams it starts, so it is sent one after a change.
+/// So is a cell that is behind, since what an operator has been shown must outlast the directory.
 async fn survey(cells: &CellLinks, added: Option<ClusterId>, is_change: bool) -> ServiceStatus {
     let view = cells.ledger.directory();
-    let imported = &view.imported;
+    let (imported, generation) = (&view.imported, view.layout.directory.generation);
+    let revision = view.layout.revision;
     let statuses = view.layout.cells.iter().map(|(&id, cell)| async move {
-        let status = match is_change && imported.contains(&id) {
+        let send = || promptly(copies::send(cells, &cell.description, copies::Extent::Revocations));
+        let is_behind = |status: &CellStatus| {
+            status.copy.is_some_and(|it| it.generation == generation && it.layout < revision)
+        };
+        let status = match imported.contains(&id) {
             _ if view.is_rolled_back => Err(CellsError::RolledBack.into()),
-            true => {
-                promptly(copies::send(cells, &cell.description, copies::Extent::Revocations)).await
-            }
-            false => promptly(cells.status(&cell.description)).await,
+            true if is_change => send().await,
+            is_imported => match promptly(cells.status(&cell.description)).await {
+                Ok(status) if is_imported && is_behind(&status) => send().await.or(Ok(status)),
+                status => status,
+            },
         };
         (id, status.map_err(|it| it.to_string()))
     });
