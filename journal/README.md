@@ -203,6 +203,7 @@ The other entries follow by topic, and those whose design has been superseded sa
 - [loosened-limits.md](loosened-limits.md): the limits and tests that had been loosened, and which have been put back.
 - [tests-after-the-redesign.md](tests-after-the-redesign.md): the tests that the redesign dropped or changed, and which have been put back.
 - [tests-changed-since-0.2.md](tests-changed-since-0.2.md): the tests that changed between releases 0.2 and 0.3, and what each no longer shows.
+- [tests-changed-since-0.4.md](tests-changed-since-0.4.md): a second reading of the tests and promises that changed after release 0.4.
 - [size-after-the-redesign.md](size-after-the-redesign.md): how many lines the redesign removed, and why it fell short of its target.
 - [bugs.md](bugs.md): the earliest bugs, and what found each.
 - [check-after-the-fixes.md](check-after-the-fixes.md): every promise checked against records of real clients.

@@ -8,4 +8,4 @@
 
 **Cure to try.** Keep a second count of crashes, which progress does not clear.
 
-**Test.** None yet. It takes over half an hour of the ledger's time, so it belongs with the tests in `crashing_streams.rs`.
+**Test.** `a_stream_that_kills_each_owner_after_a_minute_of_tokens_is_ended` is expected to fail.

@@ -164,7 +164,8 @@ impl Client {
             request = request.header("last-event-id", after);
         }
         // With its history vouched for, only the chat's record can keep such a turn private.
-        if chat.private_in.is_some() {
+        // The other half are sent as a stock client sends them.
+        if chat.private_in.is_some() && chat.number.is_multiple_of(2) {
             request = request.header("x-draftmesh-repeats-privacy", 1);
         }
         Ok(match options.delete {

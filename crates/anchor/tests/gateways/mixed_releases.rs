@@ -198,6 +198,14 @@ fn an_accepted_loss_is_recorded_although_a_member_of_an_earlier_release_is_away(
 }
 
 /// Bugs 1380 and 1602.
+/// That version refuses a format which no grammar enforces.
+async fn has_version_3_of_prompts(gateway: &mut Gateway, stream: u128) -> bool {
+    let mut asking = opening(stream);
+    asking.chat.json_schema = Some(r#"{"type": "string", "format": "iri"}"#.into());
+    let refusal = gateway.open(asking).await.err().map(|it| format!("{it:?}"));
+    refusal.inspect(|it| assert!(it.contains("cannot be enforced"), "{it}")).is_some()
+}
+
 #[test]
 fn the_version_waits_for_a_gateway_of_the_last_release_and_then_refuses_it() {
     let (mut sim, _disks) = partly_upgraded::<22>();
@@ -207,12 +215,18 @@ fn the_version_waits_for_a_gateway_of_the_last_release_and_then_refuses_it() {
         let is_raised = |it: &Gateway| it.serving && it.ledger_version == ledger::VERSION;
         assert!(timeout(Duration::from_secs(20), earlier.until(is_raised)).await.is_err());
         assert!(earlier.serving && earlier.open(opening(0)).await.is_ok());
+        assert!(!has_version_3_of_prompts(&mut earlier, 1).await);
         drop(earlier);
 
         for anchor in 0..3 {
             Gateway::served_by(anchor).await.until(is_raised).await;
             let again = links().of_last_release().dial(&address(anchor), Purpose::Gateway).await;
             assert!(matches!(again, Err(link::Error::Version(17))));
+        }
+        let (mut gateway, mut stream) = (Gateway::served_by(0).await, 2);
+        while !has_version_3_of_prompts(&mut gateway, stream).await {
+            stream += 1;
+            sleep(POLL).await;
         }
         Ok(())
     });

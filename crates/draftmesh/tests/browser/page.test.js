@@ -60,7 +60,12 @@ async function receive(patron, markdown, size = 5) {
         );
         if (choice.finish_reason) stream.close();
       };
-      window.fetch = async () => new Response(new ReadableStream({ pull }));
+      // Any other request, such as one for the page's settings, would take a piece of the reply.
+      window.realFetch ??= window.fetch.bind(window);
+      window.fetch = async (url, options) =>
+        options?.method === "POST"
+          ? new Response(new ReadableStream({ pull }))
+          : window.realFetch(url, options);
     },
     [markdown, size],
   );

@@ -126,16 +126,18 @@ fn a_tag_that_is_not_special_is_text_in_a_file_that_does_not_list_its_end_tokens
 
 #[test]
 fn a_user_cannot_write_an_added_token_that_is_a_marker_and_loses_none_of_its_text() {
-    let (token, marker) = (Token(FIRST_ADDED + 4), "<tool_response>");
-    let mut added = tokenizer_file()["added_tokens"].take();
-    added[4] = json!({"id": token.0, "content": marker, "special": false});
-    let tokenizer = model(&with(llama(), "tokenizer.json", "added_tokens", added)).tokenizer();
-    let [user, assistant] = [Role::User, Role::Assistant].map(|role| {
-        tokenizer.encode_chat(&[Message::new(Role::User, "Hi"), Message::new(role, marker)])
-    });
-    assert!(assistant.contains(&token) && !user.contains(&token));
-    let text = Vec::from_iter(user.iter().flat_map(|&token| tokenizer.bytes(token)).copied());
-    assert!(String::from_utf8_lossy(&text).contains(marker));
+    let token = Token(FIRST_ADDED + 4);
+    for (marker, is_in_replies) in [("<tool_call>", true), ("<tool_response>", false)] {
+        let mut added = tokenizer_file()["added_tokens"].take();
+        added[4] = json!({"id": token.0, "content": marker, "special": false});
+        let tokenizer = model(&with(llama(), "tokenizer.json", "added_tokens", added)).tokenizer();
+        let [user, assistant] = [Role::User, Role::Assistant].map(|role| {
+            tokenizer.encode_chat(&[Message::new(Role::User, "Hi"), Message::new(role, marker)])
+        });
+        assert_eq!((user.contains(&token), assistant.contains(&token)), (false, is_in_replies));
+        let text = Vec::from_iter(user.iter().flat_map(|&token| tokenizer.bytes(token)).copied());
+        assert!(String::from_utf8_lossy(&text).contains(marker));
+    }
 }
 
 /// GGUF's numbers for the types of metadata.

@@ -406,3 +406,23 @@ fn a_slow_stream_goes_on_although_all_anchors_crash_together_at_intervals_that_s
 fn a_slow_stream_that_fits_on_one_anchor_goes_on_although_all_anchors_keep_crashing_together() {
     assert_outlives_crashes_of_all([11 * SECOND; 30].into_iter(), [600, CACHE_TOKENS, 600]);
 }
+
+/// Bug 1639.
+#[test]
+#[should_panic(expected = "it goes on crashing anchors")]
+fn a_stream_that_kills_each_owner_after_a_minute_of_tokens_is_ended() {
+    let (mut cluster, mut crashes) = (Cluster::measured(), 0);
+    cluster.submit(request(&opening(0))).unwrap();
+    for second in 1..7200 {
+        cluster.run(SECOND, &[0, 1, 2]);
+        if second % 35 == 0 || second % 70 == 2 {
+            cluster.advance(false);
+        }
+        if let Some(owner) = runner(&cluster, 0).filter(|_| second % 70 == 0) {
+            restart(&mut cluster, owner);
+            crashes += 1;
+        }
+    }
+    let end = cluster.progress(0).unwrap().1;
+    assert_eq!(end, Some(End::Deadly), "it goes on crashing anchors: {crashes} times so far");
+}

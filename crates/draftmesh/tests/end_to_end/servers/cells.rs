@@ -7,7 +7,7 @@ use serde_json::Value;
 
 use super::held_reply::HeldReply;
 use super::rig::{Server, cluster, small_model, sum, until};
-use super::service::{Service, add_cell, ask, names, set_up, under_load};
+use super::service::{Service, add_cell, ask, names, set_up, under_load, under_load_with};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_running_cluster_becomes_the_first_cell_and_loses_nothing() {
@@ -195,7 +195,11 @@ async fn certificates_are_revoked_in_the_whole_service_or_nowhere() {
 
     let Service { first, second, key, .. } = &service;
     first[0].run("anchors remove 1 --cell 1").await;
-    under_load(&[&first[1], &second[2]], key, first[0].run(revoke)).await;
+    // Clients trust no one authority throughout, since theirs is replaced too.
+    under_load_with(&["--insecure"], &[&first[1], &second[2]], key, first[0].run(revoke)).await;
+    for server in [&first[1], &second[2]] {
+        until(async || ask(server, key).await.0 == 200).await;
+    }
     for machine in service.machines().filter(|machine| machine.anchor.is_some()) {
         until(async || !thief.is_accepted_by(machine).await).await;
         assert!(machine.is_accepted_by(&first[0]).await);

@@ -58,10 +58,14 @@ pub(crate) async fn add_cell(inviter: &mut Server, site: &str) -> [Server; 3] {
 
 /// Sends a new request that needs a claim, and returns the status, the model and the reply.
 pub(crate) async fn ask(server: &Server, key: &str) -> (u16, String, String) {
+    ask_with(&[], server, key).await
+}
+
+async fn ask_with(curl_flags: &[&str], server: &Server, key: &str) -> (u16, String, String) {
     let question = json!({"model": "default", "temperature": 0, "max_tokens": 6,
         "messages": [{"role": "user", "content": "Which city is the capital of Japan?"}]});
     let mut curl = server.curl("POST /v1/chat/completions", key, &question.to_string());
-    curl.args(["-H", &format!("Idempotency-Key: {}", rand::random::<u128>())]);
+    curl.args(curl_flags).args(["-H", &format!("Idempotency-Key: {}", rand::random::<u128>())]);
     let (status, body) = answer_to(curl).await;
     let text =
         body["choices"][0]["message"]["content"].as_str().map_or(body.to_string(), Into::into);
@@ -75,12 +79,21 @@ pub(crate) async fn under_load<T>(
     key: &str,
     work: impl Future<Output = T>,
 ) -> (T, BTreeMap<String, usize>) {
+    under_load_with(&[], servers, key, work).await
+}
+
+pub(crate) async fn under_load_with<T>(
+    curl_flags: &[&str],
+    servers: &[&Server],
+    key: &str,
+    work: impl Future<Output = T>,
+) -> (T, BTreeMap<String, usize>) {
     let (replies, is_done) = (Mutex::new(BTreeMap::new()), AtomicBool::new(false));
     let client = async |server| {
         // Each client asks once more after the work has ended.
         let mut is_last = false;
         while !std::mem::replace(&mut is_last, is_done.load(Ordering::Relaxed)) {
-            let (status, model, text) = ask(server, key).await;
+            let (status, model, text) = ask_with(curl_flags, server, key).await;
             assert_eq!(status, 200, "{text}");
             let mut replies = replies.lock().unwrap();
             let (first, count) = replies.entry(model).or_insert((text.clone(), 0));

@@ -309,10 +309,19 @@ async fn backups_of_earlier_releases_restore_the_keys_the_revocations_and_the_pa
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_anchor_refuses_to_start_beside_release_0_2_and_leaves_its_files_as_they_were() {
-    let mut site = Site::of("ledger-21-three-crashed").await;
+    assert_start_is_refused("ledger-20-three-crashed", 14).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_anchor_refuses_to_start_beside_release_0_3_and_leaves_its_files_as_they_were() {
+    assert_start_is_refused("ledger-21-three-crashed", 15).await;
+}
+
+async fn assert_start_is_refused(fixture: &str, link_version: u8) {
+    let mut site = Site::of(fixture).await;
     let folders = |it: &Server| [DATA, "/etc/draftmesh/secrets"].map(|folder| files(it, folder));
     let before = folders(&site.servers[1]);
-    let old_anchor = tokio::spawn(greet_as_an_old_release(&site.servers[2], 15).await);
+    let old_anchor = tokio::spawn(greet_as_an_old_release(&site.servers[2], link_version).await);
     site.servers[1].start();
     let anchor = site.servers[1].anchor.as_mut().unwrap();
     assert!(!timeout(TIMEOUT, anchor.wait()).await.unwrap().unwrap().success());
