@@ -22,7 +22,7 @@ The keys had names of 200 bytes, a third were revoked, and the documents had 4 M
 
 The first guess at why `restore` failed was that encoding the keys stopped the links' keep-alives. That work now moves other tasks aside, but it was not the cause. Reading a secrets folder took over the 6 s that an answer is given, and each retry queued another reading behind the first. Such a reading now has two minutes.
 
-@@RESULT@@
+With that change, `restore` took 105 s, `secrets list` 2.6 s, `backup` 4.9 s, a forced split and its recovery 38 s, and `anchors choose` 53 s. In a second run on a still busier machine, `cells init` took 216 s. The run was stopped before `cells invite` had finished, so that is untried at this size.
 
 ## What is left
 - A document is still one entry, so on a slow link between a cluster's own anchors it holds up tokens (bug 1783). The founding entry of a large ledger has to cross such a link in one piece too, which was not tried.

@@ -14,7 +14,7 @@ A cell that is recovered from a copy of before `cells init` [serves nothing unti
 
 Only a recovery sets or clears the mark. If a stray file has marked an ordinary cluster, delete the file, stop all anchors but one, restart that one, and recover again with `--never-a-cell`.
 
-An anchor of 0.3 heeds neither the file nor the mark, so upgrade an image of that release before it rejoins. [The known issues](../../docs/known-issues.md#while-release-03-still-runs) list this.
+An anchor of 0.3 heeds neither the file nor the mark, so upgrade an image of that release before it rejoins.
 
 ## Test
 `a_whole_image_that_rejoins_a_recovered_cell_serves_only_once_the_cell_is_enrolled`.

@@ -9,7 +9,7 @@ the anchors were upgraded, without waiting for the gateways. The count of cached
 
 **Options that lost.** Withholding summaries only as they are sent would make a response from the time of the upgrade change afterwards. Withholding them only as they are recorded would leave the difference if a gateway of 0.3 returned to an upgraded cluster.
 
-**Cost.** A reply that ends during an upgrade never has these values. A gateway of 0.3 that returns to an upgraded cluster is noticed only once it has linked to every anchor and they have committed that. [The known issues](../../docs/known-issues.md#while-release-03-still-runs) list this.
+**Cost.** A reply that ends during an upgrade never has these values. A gateway of 0.3 that returns to an upgraded cluster is noticed only once it has linked to every anchor and they have committed that.
 
 **Tests.** `no_gateway_is_given_a_summary_that_a_gateway_of_the_last_release_would_lack`, and `version_2_of_prompts_waits_while_a_gateway_of_the_last_release_is_linked` for the event itself.
 
