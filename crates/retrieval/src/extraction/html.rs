@@ -2,6 +2,8 @@
 //! here leaves it out.
 
 mod element;
+mod reach;
+mod rules;
 mod style;
 mod table;
 
@@ -61,7 +63,7 @@ pub(super) fn read(html: &str, omissions: &mut Omissions) -> Result<Vec<Block>, 
                     "its elements are nested too deeply; save its text as a .txt file",
                 ));
             }
-            "style" if style::fits_screen(&attribute("media")) => css += &text_of(&node),
+            "style" => css += &format!("@media {} {{{}}}", attribute("media"), text_of(&node)),
             "link" if attribute("rel") == "stylesheet" => {
                 omissions.add(Omission::StyleSheet, &attribute("href"))
             }
@@ -126,7 +128,7 @@ impl Reader<'_> {
         if name.is_empty() || NOT_TEXT.split(' ').any(|it| it == name) {
             return None;
         }
-        let style = self.sheet.style_of(element, parent);
+        let style = self.sheet.style_of(element, parent, self.omissions);
         if style.display == Display::None {
             if name != "script" {
                 self.omissions.add(Omission::Hidden, &text_of(element.node));

@@ -16,6 +16,7 @@ pub(super) enum Omission {
     Frame,
     StyleSheet,
     Selector,
+    Doubt,
     Comment,
     /// The examples of this kind and the later ones are pages.
     Picture,
@@ -71,6 +72,9 @@ impl Omissions {
                 ),
                 Omission::Selector => format!(
                     "Some rules of style could not be applied, so any text that they hide was kept: {list}."
+                ),
+                Omission::Doubt => format!(
+                    "Text that may be hidden, by rules of style that could not be applied, was kept: {list}."
                 ),
                 Omission::Comment => format!("Comments were left out: {list}."),
                 Omission::Picture => format!(

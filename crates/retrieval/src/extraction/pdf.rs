@@ -80,7 +80,7 @@ fn bad_font(page: usize) -> ExtractionError {
 }
 
 fn read_page(
-    Drawing { glyphs, rules, width, .. }: Drawing,
+    Drawing { glyphs, rules, width, is_from_tex, .. }: Drawing,
     number: usize,
     columns: &mut Columns,
     omissions: &mut Omissions,
@@ -103,7 +103,7 @@ fn read_page(
             omissions.add_page(Omission::Symbol, number);
         }
         let columns = if degrees == 0 { &mut *columns } else { &mut Columns::new() };
-        let blocks = blocks::of(rows::of(fragments, &rules), &rules, width, columns);
+        let blocks = blocks::of(rows::of(fragments, &rules), &rules, width, is_from_tex, columns);
         if blocks.iter().map(SizedBlock::letters).sum::<usize>() < drawn {
             return Err(unreadable(format!(
                 "page {number} cannot be read whole; save its text as a .txt file"

@@ -32,7 +32,7 @@ fn is_row(line: &str) -> bool {
     !line.contains('|') && (line.contains('\t') || line.trim().contains("  "))
 }
 
-/// `None` if the tabs only indent the lines, or the spaces only part sentences.
+/// `None` if the tabs only indent the lines, the spaces only part sentences, or a cell's column cannot be told.
 fn table(lines: &[&str]) -> Option<Vec<Vec<String>>> {
     let has_inner = |gap| lines.iter().filter(|line| line.trim().contains(gap)).count();
     if has_inner("\t") == 0 && (lines.len() < 2 || has_inner("   ") == 0) {
@@ -40,12 +40,24 @@ fn table(lines: &[&str]) -> Option<Vec<Vec<String>>> {
     }
     let placed = Vec::from_iter(lines.iter().map(|line| placed_cells(line)));
     let starts = |row: &[PlacedCell]| Vec::from_iter(row.iter().map(|it| it.0.start));
-    let is_lined_up = placed.iter().all(|row| starts(row) == starts(&placed[0]));
+    if has_inner("\t") == 0 || placed.iter().all(|row| starts(row) == starts(&placed[0])) {
+        return Some(columns::align(placed));
+    }
     // A spreadsheet ends each cell with one tab. A person types as many as will line the cells up.
-    Some(match is_lined_up || has_inner("\t") == 0 {
-        true => columns::align(placed),
-        false => lines.iter().map(|line| line.split('\t').map(String::from).collect()).collect(),
-    })
+    let split =
+        Vec::from_iter(lines.iter().map(|it| Vec::from_iter(it.split('\t').map(String::from))));
+    let is_headed_sheet = !lines[0].trim_end().contains("\t\t")
+        && split.iter().all(|row| row.len() <= split[0].len());
+    let fullest = placed.iter().rev().max_by_key(|row| row.len())?;
+    let is_full = |row: &Vec<PlacedCell>| row.len() == fullest.len();
+    let is_even = split.iter().all(|row| row.len() == split[0].len());
+    if is_headed_sheet || is_even && !placed.iter().all(is_full) {
+        return Some(split);
+    }
+    let stops = starts(fullest);
+    let is_placed = |row: &Vec<_>| is_full(row) || starts(row).iter().all(|it| stops.contains(it));
+    let columns = Vec::from_iter(fullest.iter().map(|it| it.0.clone()));
+    placed.iter().all(is_placed).then(|| columns::align_to(&columns, placed))
 }
 
 /// The cells of a line, where an editor shows them.

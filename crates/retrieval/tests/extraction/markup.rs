@@ -164,3 +164,76 @@ fn four_mebibytes_of_short_sections_are_read() {
         String::from_iter((0..130_000).map(|it| format!("## Shelf {it}\n\nIt is full.\n\n")));
     assert_eq!(extract("a.md", file).unwrap().matches("It is full.").count(), 130_000);
 }
+
+#[test]
+fn cells_that_were_lined_up_with_typed_tabs_stay_under_their_headings() {
+    let table =
+        "Room\t\tDay\tNight\nHall\t\t20\t30\nReading room\t10\t15\nLocal history room\t5\t8";
+    let rows = [
+        "Room | Day | Night",
+        "Hall | 20 | 30",
+        "Reading room | 10 | 15",
+        "Local history room | 5 | 8",
+    ];
+    assert_eq!(lines("a.txt", table), rows);
+    assert_eq!(lines("a.txt", format!("{table}\nYard\t\t\t9"))[4], "Yard | | 9");
+    assert_eq!(lines("a.txt", format!("{table}\nYard\t9"))[2], "Reading room 10 15");
+    let trimmed_sheet = "\tDay\tNight\nHall\t20\nYard\t\t9";
+    assert_eq!(lines("a.txt", trimmed_sheet)[1..], ["Hall | 20", "Yard | | 9"]);
+}
+
+#[test]
+fn text_is_kept_if_a_rule_that_is_not_understood_may_show_it() {
+    for rule in [
+        r".\32xl\:on { display: block }",
+        "main > .off:nth-child(odd) { display: block }",
+        "h1 ~ p:not(.x) { display: block }",
+        "@media (orientation: landscape) { main p.off { display: block } }",
+        "@container (width > 9em) { main .off { display: block } }",
+        "main { color: black; .off { display: block } }",
+        "</style><style media='not print'>main .off { display: block }",
+    ] {
+        let page = format!(
+            "<style>.off {{ display: none }} {rule}</style>\
+            <main><h1>Rooms</h1><br><p class='off 2xl:on'>Hall</main><div class=off hidden style='display: none'>Snow"
+        );
+        assert_eq!(lines("a.html", &page), ["# Rooms", "Hall"], "{rule}");
+        assert!(read("a.html", page).unwrap().1.contains("was kept: “Hall”"), "{rule}");
+    }
+}
+
+#[test]
+fn a_rule_that_is_not_understood_shows_only_what_it_could_reach() {
+    let page = r"<style>.off { display: none } .md\:on, nav :not(a), .off::after, div:last-child { display: block }
+        .off { &:hover { display: block } } @media print { p:last-child { display: block } }
+        p:last-child { color: red }</style><p>Hall<p class=off>Snow";
+    assert_eq!(
+        read("a.html", page).unwrap(),
+        ("Hall".into(), "Hidden text was left out: “Snow”.".into())
+    );
+}
+
+#[test]
+fn ranges_layers_nesting_and_fading_in_decide_what_is_shown() {
+    for css in [
+        "#a { display: none } @media (width >= 40rem) { #a { display: block } #b { display: none } }",
+        "#a { display: none; @media (width > 1px) { display: block } } #b { display: none; &:hover {} }",
+        "@layer base { #a, #b { display: none } } .a { display: block }",
+        "@layer low, high; @layer high { .a { display: block } } @layer low { #a, #b { display: none } }",
+        "#a, #b { opacity: 0 } .a { animation: appear 1s forwards }",
+    ] {
+        let page = format!("<style>{css}</style><p id=a class=a>Hall<p id=b>Snow");
+        let expected = ("Hall".into(), "Hidden text was left out: “Snow”.".into());
+        assert_eq!(read("a.html", page).unwrap(), expected, "{css}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "white text was kept with no note")]
+fn text_that_a_class_or_a_function_makes_white_is_left_out_or_named() {
+    let page = "<style>.pale { color: white }</style><p>Hall<p class=pale>Snow\
+        <p style='color: rgb(255, 255, 255)'>Ice";
+    let (text, notes) = read("a.html", page).unwrap();
+    let is_handled = |word| !text.contains(word) || notes.contains(word);
+    assert!(is_handled("Snow") && is_handled("Ice"), "white text was kept with no note");
+}

@@ -236,3 +236,33 @@ fn a_file_that_is_cut_short_or_partly_overwritten_is_refused_or_loses_no_letter(
         assert!(read.map(letters).ok().is_none_or(|it| it == whole), "it was spoilt at {place}");
     }
 }
+
+#[test]
+fn text_in_a_frame_or_over_a_shadow_of_its_own_colour_is_kept() {
+    let (frame, text) = ("40 650 300 100 re 44 651 295 98 re", line("No pets."));
+    let shadow = format!("q {frame} W* n 40 650 300 100 re f Q ");
+    for paint in [format!("{frame} f* "), shadow] {
+        for page in [format!("{paint}{text}"), format!("{text}{paint}")] {
+            let read = read("a.pdf", pdf(&[&(at(50, 780, "Rules") + &page)])).unwrap();
+            assert_eq!(read, ("Rules\n\nNo pets.\x0c".into(), String::new()), "{page}");
+        }
+    }
+}
+
+#[test]
+fn a_hyphen_at_the_end_of_a_line_is_kept_unless_tex_broke_a_plain_word_there() {
+    let joined = |producer: &str, upper: &str, lower: &str| {
+        let upper = format!("Ask about any of the rooms that we let, or write to {upper}");
+        let file = pdf(&[&(at(50, 700, &upper) + &at(50, 686, lower))]);
+        let file = String::from_utf8(file)
+            .unwrap()
+            .replace("/Root", &format!("/Info<</Producer({producer})>>/Root"));
+        extract("a.pdf", file).unwrap().rsplit(' ').next().unwrap().trim().to_owned()
+    };
+    for producer in ["Skia", "pdfTeX"] {
+        assert_eq!(joined(producer, "help-", "line@example.org"), "help-line@example.org");
+        assert_eq!(joined(producer, "example.org/room-", "hire."), "example.org/room-hire.");
+    }
+    assert_eq!(joined("Skia", "part-", "timers."), "part-timers.");
+    assert_eq!(joined("pdfTeX", "vol-", "unteers."), "volunteers.");
+}

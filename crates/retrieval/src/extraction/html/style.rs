@@ -5,12 +5,14 @@ use std::sync::LazyLock;
 use regex::Regex;
 use simplecss::Selector;
 
-use super::element::Element;
+use super::element::{Element, text_of};
+use super::reach::Reach;
+use super::rules::{self, pixels};
 use crate::extraction::omissions::{Omission, Omissions};
 
-/// The page is read as a screen of this width shows it.
-const SCREEN_PIXELS: f32 = 1280.0;
-const PROPERTIES: [&str; 19] = [
+const PROPERTIES: [&str; 21] = [
+    "animation",
+    "animation-name",
     "background",
     "background-color",
     "background-image",
@@ -69,6 +71,10 @@ impl Style {
     pub(super) fn hides_text(&self) -> bool {
         self.is_invisible || self.is_tiny || self.is_transparent
     }
+
+    fn leaves_out_text(&self) -> bool {
+        self.display == Display::None || self.hides_text() || self.is_struck
+    }
 }
 
 struct Declaration<'a> {
@@ -77,54 +83,85 @@ struct Declaration<'a> {
     is_important: bool,
 }
 
-/// The rules that set any of the [`PROPERTIES`], from the weakest up.
-pub(super) struct StyleSheet<'a>(Vec<(Selector<'a>, Vec<Declaration<'a>>)>);
+impl Declaration<'_> {
+    fn hides(&self) -> bool {
+        let value = &*self.value.to_ascii_lowercase();
+        match self.property {
+            "display" => value == "none",
+            "visibility" | "content-visibility" => matches!(value, "hidden" | "collapse"),
+            "opacity" | "font-size" => is_zero(value),
+            "color" => value == "transparent",
+            _ => value.contains("line-through"),
+        }
+    }
+}
+
+/// The rules that set any of the [`PROPERTIES`].
+pub(super) struct StyleSheet<'a> {
+    /// From the weakest up.
+    understood: Vec<(Selector<'a>, Vec<Declaration<'a>>)>,
+    /// What the rules that may or may not hold could do to show text.
+    doubtful: Vec<(Reach, Vec<Declaration<'a>>)>,
+}
 
 impl<'a> StyleSheet<'a> {
     /// `css` must be [`without_comments`].
     pub(super) fn parse(css: &'a str, omissions: &mut Omissions) -> Self {
-        let (mut rules, mut start) = (Vec::new(), 0);
-        // For each block that is open: what came before its brace, and whether the rules in it apply.
-        let mut open = Vec::<(&str, bool)>::new();
-        for (at, brace) in css.match_indices(['{', '}']) {
-            let text = &css[std::mem::replace(&mut start, at + 1)..at];
-            if brace == "{" {
-                let prelude = text.rsplit(';').next().unwrap_or(text).trim();
-                let applies = match prelude.strip_prefix("@media") {
-                    Some(media) => fits_screen(media),
-                    None => prelude.starts_with("@layer") || prelude.starts_with("@supports ("),
-                };
-                open.push((prelude, applies && open.last().is_none_or(|outer| outer.1)));
-            } else if let Some((selectors, _)) = open.pop()
-                && open.last().is_none_or(|outer| outer.1)
-                && declarations(text).next().is_some()
-            {
-                let hides = declarations(text).any(|it| {
-                    matches!(
-                        (it.property, it.value),
-                        ("display", "none") | ("visibility", "hidden")
-                    ) || it.value.contains("line-through")
-                });
-                for selector in split_list(selectors).filter(|it| !it.starts_with('@')) {
-                    match Selector::parse(selector).filter(|_| !selector.contains('(')) {
-                        Some(parsed) => rules.push((parsed, declarations(text).collect())),
-                        None if hides && !selector.contains("::") => {
-                            omissions.add(Omission::Selector, selector)
-                        }
-                        None => {}
+        let (mut understood, mut doubtful) = (Vec::new(), Vec::new());
+        for rule in rules::of(css).into_iter().filter(|it| declarations(it.body).next().is_some()) {
+            let all = || declarations(rule.body);
+            for selector in rules::split_list(rule.selectors) {
+                let parsed =
+                    Selector::parse(selector).filter(|_| rule.is_sure && !selector.contains('('));
+                if let Some(parsed) = parsed {
+                    understood.push((rule.layer, parsed, all().collect()));
+                } else if let Some(reach) = Reach::of(selector, rule.outer) {
+                    if all().any(|it| it.hides()) {
+                        omissions.add(Omission::Selector, selector);
                     }
+                    doubtful.push((reach, all().filter(|it| !it.hides()).collect()));
                 }
             }
         }
-        rules.sort_by_key(|(selector, _)| selector.specificity());
-        Self(rules)
+        understood.sort_by_key(|(layer, selector, _)| (*layer, selector.specificity()));
+        let understood = understood.into_iter().map(|(_, selector, all)| (selector, all)).collect();
+        Self { understood, doubtful }
     }
 
-    pub(super) fn style_of(&self, element: &Element, parent: Style) -> Style {
+    /// Text counts as hidden only if no doubtful rule could show it.
+    pub(super) fn style_of(
+        &self,
+        element: &Element,
+        parent: Style,
+        omissions: &mut Omissions,
+    ) -> Style {
         let inline = element.attribute("style").map(|it| without_comments(&it)).unwrap_or_default();
         let inline = Vec::from_iter(declarations(&inline));
-        let matching = self.0.iter().filter(|(selector, _)| selector.matches(element));
-        let mut all = Vec::from_iter(matching.flat_map(|(_, it)| it).chain(&inline));
+        let matching = self.understood.iter().filter(|(selector, _)| selector.matches(element));
+        let mut declared = Vec::from_iter(matching.flat_map(|(_, it)| it));
+        let style = Style::of(element, parent, &declared, &inline);
+        if !style.leaves_out_text() || matches!(element.name(), "script" | "template") {
+            return style;
+        }
+        let reaching = self.doubtful.iter().filter(|(reach, _)| reach.includes(element));
+        declared.extend(reaching.flat_map(|(_, it)| it));
+        let shown = Style::of(element, parent, &declared, &inline);
+        if shown.leaves_out_text() {
+            return style;
+        }
+        omissions.add(Omission::Doubt, &text_of(element.node));
+        shown
+    }
+}
+
+impl Style {
+    fn of(
+        element: &Element,
+        parent: Style,
+        declared: &[&Declaration],
+        inline: &[Declaration],
+    ) -> Self {
+        let mut all = Vec::from_iter(declared.iter().copied().chain(inline));
         all.sort_by_key(|it| it.is_important);
         let value = |names: &[&str]| {
             let last = all.iter().rfind(|it| names.contains(&it.property));
@@ -134,8 +171,9 @@ impl<'a> StyleSheet<'a> {
         let (name, display) = (element.name(), value(&["display"]).unwrap_or_default());
 
         let is_flat = ["height", "max-height"].iter().any(|it| is(it, is_zero) == Some(true));
+        let may_fade_in = value(&["animation", "animation-name"]).is_some_and(|it| it != "none");
         let is_unseen = [
-            is("opacity", is_zero),
+            is("opacity", is_zero).filter(|_| !may_fade_in),
             is("content-visibility", |it| it == "hidden"),
             is("overflow", |it| it == "hidden").filter(|_| is_flat),
             is("clip", |it| {
@@ -200,16 +238,6 @@ fn display_of(element: &Element, declared: &str) -> Display {
     }
 }
 
-/// The selectors in a list, which may have lists of their own in brackets.
-fn split_list(list: &str) -> impl Iterator<Item = &str> {
-    let mut depth = 0;
-    let ends_selector = move |letter| {
-        depth += i32::from(matches!(letter, '(' | '[')) - i32::from(matches!(letter, ')' | ']'));
-        letter == ',' && depth == 0
-    };
-    list.split(ends_selector).map(str::trim)
-}
-
 pub(super) fn without_comments(css: &str) -> String {
     static COMMENT: LazyLock<Regex> =
         LazyLock::new(|| Regex::new(r"(?s)/\*.*?\*/|<!--|-->").expect("it is valid"));
@@ -223,21 +251,6 @@ fn declarations(block: &str) -> impl Iterator<Item = Declaration<'_>> {
         let is_important = value.contains('!');
         Some(Declaration { property, value: value.split('!').next()?.trim(), is_important })
     })
-}
-
-/// Whether a list of media queries holds on the screen.
-pub(super) fn fits_screen(media: &str) -> bool {
-    let holds = |condition: &str| match condition.trim_matches([' ', '(', ')']).split_once(':') {
-        Some(("min-width", least)) => pixels(least).is_some_and(|it| it <= SCREEN_PIXELS),
-        Some(("max-width", most)) => pixels(most).is_some_and(|it| it >= SCREEN_PIXELS),
-        _ => matches!(condition.trim(), "" | "all" | "screen" | "only screen"),
-    };
-    media.to_ascii_lowercase().split(',').any(|query| query.split(" and ").all(holds))
-}
-
-fn pixels(length: &str) -> Option<f32> {
-    let number = length.trim().trim_end_matches(|it: char| it.is_alphabetic() || it == '%');
-    Some(number.parse::<f32>().ok()? * if length.ends_with("em") { 16.0 } else { 1.0 })
 }
 
 fn is_zero(length: &str) -> bool {

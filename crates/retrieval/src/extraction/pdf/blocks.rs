@@ -38,6 +38,7 @@ pub(super) fn of(
     rows: Vec<Row>,
     rules: &Rules,
     page_width: f64,
+    is_from_tex: bool,
     last: &mut Columns,
 ) -> Vec<SizedBlock> {
     // A frame round the page, or round a notice, has no rule between two cells.
@@ -70,12 +71,13 @@ pub(super) fn of(
             let goes_on = blocks.len() <= 2 && blocks.iter().all(is_minor);
             let earlier = Some(take(&mut earlier)).filter(|_| goes_on).unwrap_or_default();
             let cells;
-            (cells, *last) = table(run, rules, &earlier);
+            (cells, *last) = table(run, rules, &earlier, is_from_tex);
             blocks.push(SizedBlock { block: Block::Table(cells), size });
         } else {
             blocks.extend(paragraph(
                 &Vec::from_iter(run.iter().flat_map(|it| &it.cells[0].0)),
                 page_width,
+                is_from_tex,
             ));
         }
         blocks.push(SizedBlock { block: Block::Gap, size: 0.0 });
@@ -84,7 +86,7 @@ pub(super) fn of(
 }
 
 /// Joins the lines that were broken only because they were full.
-fn paragraph(lines: &[&Fragment], page_width: f64) -> Vec<SizedBlock> {
+fn paragraph(lines: &[&Fragment], page_width: f64, is_from_tex: bool) -> Vec<SizedBlock> {
     let width = |it: &Fragment| it.x.end - it.x.start;
     let widest = lines.iter().map(|it| width(it)).fold(0.0, f64::max);
     let is_wrapped = |upper: &&Fragment, lower: &&Fragment| {
@@ -100,7 +102,7 @@ fn paragraph(lines: &[&Fragment], page_width: f64) -> Vec<SizedBlock> {
             && (goes_on || is_long)
     };
     let line = |lines: &[&Fragment]| SizedBlock {
-        block: Block::Line(joined(lines.iter().copied())),
+        block: Block::Line(joined(lines.iter().copied(), is_from_tex)),
         size: lines[0].size,
     };
     lines.chunk_by(is_wrapped).map(line).collect()
@@ -111,14 +113,25 @@ fn is_unspaced(letter: char) -> bool {
     matches!(letter, '\u{e00}'..='\u{eff}' | '\u{2e80}'..='\u{9fff}' | '\u{ff00}'..='\u{ff60}')
 }
 
-fn joined<'a>(lines: impl Iterator<Item = &'a Fragment>) -> String {
+/// Whether a hyphen between these lines only breaks a word. A file does not say, but TeX breaks words unless it
+/// is told not to, whereas other programs break a line at a hyphen that was typed.
+fn is_broken_word(upper: &str, lower: &str, is_from_tex: bool) -> bool {
+    let halves = [upper.rsplit(' ').next(), lower.split(' ').next()].map(Option::unwrap_or_default);
+    let is_plain = |half: &&str| {
+        !half.trim_matches(|it: char| !it.is_alphanumeric()).contains(['@', '/', '.', '-', '_'])
+    };
+    is_from_tex
+        && upper.ends_with(char::is_lowercase)
+        && lower.starts_with(char::is_lowercase)
+        && halves.iter().all(is_plain)
+}
+
+fn joined<'a>(lines: impl Iterator<Item = &'a Fragment>, is_from_tex: bool) -> String {
     let mut text = String::new();
     for Fragment { text: line, .. } in lines {
         let stem = text.strip_suffix(['-', '\u{2010}', '\u{ad}']);
         match stem.filter(|it| it.ends_with(char::is_alphanumeric)) {
-            Some(stem)
-                if stem.ends_with(char::is_lowercase) && line.starts_with(char::is_lowercase) =>
-            {
+            Some(stem) if text.ends_with('\u{ad}') || is_broken_word(stem, line, is_from_tex) => {
                 text.truncate(stem.len());
             }
             None if !(text.is_empty()
@@ -144,14 +157,22 @@ fn sides(cell: &Cell, rules: &Rules) -> Option<Range<f64>> {
 }
 
 /// A cell that has rules around it spans all the columns and rows that they enclose.
-fn table(rows: &[Row], rules: &Rules, earlier: &Columns) -> (Vec<Vec<String>>, Columns) {
+fn table(
+    rows: &[Row],
+    rules: &Rules,
+    earlier: &Columns,
+    is_from_tex: bool,
+) -> (Vec<Vec<String>>, Columns) {
     let mut placed = Vec::<Vec<PlacedCell>>::new();
     for row in rows {
         let place = |cell: &Cell| {
             let is_own = |sides: &Range<f64>| {
                 row.cells.iter().filter(|it| overlap(&it.x(), sides) > 0.0).count() == 1
             };
-            (sides(cell, rules).filter(is_own).unwrap_or(cell.x()), joined(cell.0.iter()))
+            (
+                sides(cell, rules).filter(is_own).unwrap_or(cell.x()),
+                joined(cell.0.iter(), is_from_tex),
+            )
         };
         placed.push(row.cells.iter().map(place).collect());
     }

@@ -33,6 +33,7 @@ pub(super) struct Drawing {
     /// The thin lines that run across the page or down it.
     pub(super) rules: Vec<Rect>,
     pub(super) width: f64,
+    pub(super) is_from_tex: bool,
     /// How many strings the page's own content showed.
     pub(super) strings: usize,
     /// The share of the page that pictures cover.
@@ -63,7 +64,7 @@ pub(super) fn draw<'a>(
     let paper = Rect::new(0.0, 0.0, width.into(), height.into());
     let to_page = page.initial_transform(true).to_kurbo();
     let has_lost_font = Arc::new(AtomicBool::new(false));
-    let mut canvas = Canvas { clips: vec![paper], is_from_tex, ..Canvas::default() };
+    let mut canvas = Canvas { clips: vec![(paper, true)], is_from_tex, ..Canvas::default() };
     let mut strings = 0;
     for render_content in [RenderContent::PAGE, RenderContent::ANNOTATIONS] {
         let has_lost_font = has_lost_font.clone();
@@ -88,6 +89,7 @@ pub(super) fn draw<'a>(
         glyphs,
         rules,
         width: paper.width(),
+        is_from_tex,
         strings,
         pictures,
         curves,
@@ -106,7 +108,8 @@ struct Canvas {
     curves: usize,
     is_typed: bool,
     is_from_tex: bool,
-    clips: Vec<Rect>,
+    /// The bounds of each clip, and whether it lets paint through everywhere within them.
+    clips: Vec<(Rect, bool)>,
     /// For each open group, whether it hides what lies under it.
     groups: Vec<bool>,
     /// For each open span of marked content, its first mark and the text that it says that it stands for.
@@ -132,7 +135,16 @@ struct Area {
 
 impl Canvas {
     fn clip(&self) -> Rect {
-        self.clips.last().copied().unwrap_or_default()
+        self.clips.last().map(|it| it.0).unwrap_or_default()
+    }
+
+    /// Whether a shape reaches all of its bounds that lie within the clip's.
+    fn is_solid(&self, shape: &BezPath) -> bool {
+        let outlines = shape.elements().chunk_by(|_, next| !matches!(next, PathEl::MoveTo(_)));
+        // A second outline may be a hole, and its area is added or taken away by how it winds.
+        outlines.filter(|it| it.len() > 1).count() == 1
+            && (shape.area().abs() / shape.bounding_box().area() - 1.0).abs() < 0.01
+            && self.clips.last().is_some_and(|it| it.1)
     }
 
     /// Also says whether some of them are the invisible text that OCR puts on a scan.
@@ -183,9 +195,7 @@ impl Canvas {
             return self.rules.push(bounds);
         }
         let is_plain = props.blend_mode == BlendMode::Normal && props.soft_mask.is_none();
-        let is_opaque = is_plain
-            && self.groups.iter().all(|&it| it)
-            && shape.area().abs() > 0.99 * bounds.area();
+        let is_opaque = is_plain && self.groups.iter().all(|&it| it) && self.is_solid(shape);
         let colour = colour_of(&props.paint).filter(|it| is_opaque && it[3] == u8::MAX);
         self.areas.push(Area { bounds: bounds.intersect(self.clip()), colour });
     }
@@ -278,7 +288,8 @@ impl<'a> Device<'a> for Canvas {
     }
 
     fn push_clip_path(&mut self, clip: &ClipPath) {
-        self.clips.push(self.clip().intersect(clip.path.bounding_box()));
+        let bounds = self.clip().intersect(clip.path.bounding_box());
+        self.clips.push((bounds, self.is_solid(&clip.path)));
     }
 
     fn pop_clip(&mut self) {
