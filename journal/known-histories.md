@@ -34,7 +34,7 @@ No other turn waits for a digest.
 | They trim a reply, or divide it into blocks or items. | A reply's white space is left out, and consecutive messages of the assistant's count as one. |
 | They drop the reasoning, from all replies, from the earlier ones or from the latest. | A turn leaves up to four digests. Reasoning that is sent back must be the reasoning that was served. |
 | They give calls other ids, or encode the arguments again. | Ids are left out, and the arguments' members are sorted. |
-| The user stops a reply. | The gateway leaves a digest for each of the last 33 places at which the client may have stopped reading. |
+| The user stops a reply. | The gateway leaves a digest for each of the last 33 places at which the client may have stopped reading, [even if it has written the whole reply](bugs/bug-2073-a-reply-stopped-late-lost-its-peers.md). |
 | They take one of several choices. | Each choice leaves its own digest. |
 | They name a `previous_response_id`. | The ledger has that response's level, so no digest is needed. |
 
@@ -58,7 +58,7 @@ The median was 41.8 ms for the open turns and 41.0 ms for the private ones, and 
 - In a service of cells, a turn with an unknown history asks the directory before it starts. That adds one round trip to its first token, as for any turn that asks for privacy. The alternative was a new ledger version of the pending level.
 - If an application has edited the last reply of an open chat, its next turn waits the whole 250 ms for a digest that never comes. The chat is then private, and its later turns do not wait.
 - Each open turn of an API key sends two small messages to every other gateway. The chat page's turns send none, but each erasure sends one.
-- A gateway's table takes up to about 35 MB. The 20 MB for turns that the directory had missed have gone, since the cells' notes do that work.
+- A gateway's two tables take up to about 35 MB each. The 20 MB for turns that the directory had missed have gone, since the cells' notes do that work.
 
 ## What is left
 Text that an application pastes into a new question or a leading system message cannot be recognised, and SECURITY.md says so.

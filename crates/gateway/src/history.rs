@@ -13,6 +13,8 @@ use serde_json::Value;
 
 /// A client that hangs up may have missed this many of the last tokens, and still have its history recognised.
 const MOST_TOKENS_MISSED: usize = 32;
+/// One history has at most this many digests: with and without the earlier reasoning, and the latest.
+pub(crate) const MOST_FORMS: usize = 4;
 /// Each choice keeps a copy of the message that it continues. If that is longer than this, it leaves no digest.
 const MOST_BYTES_CONTINUED: usize = 32 << 10;
 
@@ -109,8 +111,9 @@ pub(crate) struct Asked {
 }
 
 impl Asked {
-    /// `messages` are as the caller sent them, and `scope` is the id of their cache scope.
-    pub(crate) fn of(scope: u128, messages: &[Message]) -> Self {
+    /// `messages` are as the caller sent them, and `scope` is the id of their cache scope. The last
+    /// `last_message_parts` of them came as one message.
+    pub(crate) fn of(scope: u128, messages: &[Message], last_message_parts: usize) -> Self {
         let instructions = messages.iter().take_while(|it| it.role == Role::System).count();
         let messages = &messages[instructions..];
         let is_reply = |message: &Message| message.role == Role::Assistant;
@@ -135,6 +138,10 @@ impl Asked {
                 Some(_) => chains = next,
                 None => continued = said,
             }
+        }
+        if question.len() == last_message_parts && question.contains(&Role::Tool) {
+            // Text that came in one message with the results is no second question.
+            question.retain(|&role| role != Role::User);
         }
         if !is_one_question(&question, calls) {
             history = History::Unknown;
@@ -181,7 +188,7 @@ impl ServedText {
         distinct(self.up_to(self.said.extent()))
     }
 
-    /// The same, for a client that has hung up.
+    /// The same, for a client that may have stopped reading near the end.
     pub(crate) fn cut_digests(&self) -> Vec<HistoryDigest> {
         let extents = self.latest.iter().copied().chain([self.said.extent()]);
         distinct(extents.flat_map(|extent| self.up_to(extent)))

@@ -117,6 +117,7 @@ pub(crate) fn opening(
         earlier_privacy,
         cache_salt,
         messages_as_sent,
+        last_message_parts,
         has_stored_history,
         has_unknown_flag,
         objection,
@@ -139,6 +140,7 @@ pub(crate) fn opening(
         // system prompt.
         objection => objection,
     };
+    let privacy = if has_unknown_flag { Privacy::Private } else { privacy };
     let account = caller.permit.account();
     let mut request = OpenStream {
         account,
@@ -161,10 +163,10 @@ pub(crate) fn opening(
         && request.privacy < Privacy::Private
         && !is_from_page;
     let sent = messages_as_sent.as_deref().unwrap_or(request.callers_messages());
-    let asked = has_use_for_digests.then(|| Asked::of(request.cache_scope(), sent));
+    let asked =
+        has_use_for_digests.then(|| Asked::of(request.cache_scope(), sent, last_message_parts));
     let is_vouched_for = caller.repeats_privacy || has_stored_history;
     let history = match &asked {
-        _ if has_unknown_flag => History::Unknown,
         Some(asked) if !is_vouched_for => asked.history,
         _ => History::None,
     };

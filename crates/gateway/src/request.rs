@@ -137,6 +137,8 @@ pub(crate) struct ChatRequest {
     pub(crate) chat: Chat,
     /// The messages as they were sent, if its API has joined some of them.
     pub(crate) messages_as_sent: Option<Vec<Message>>,
+    /// How many messages of the chat its API has made of the last one that was sent.
+    pub(crate) last_message_parts: usize,
     /// All but its new question comes from a stored response, whose level is in `earlier_privacy`.
     pub(crate) has_stored_history: bool,
     pub(crate) names: FieldNames,
@@ -207,6 +209,7 @@ impl ChatRequest {
             privacy,
             reused_sources: None,
             messages_as_sent: None,
+            last_message_parts: 1,
             has_stored_history: false,
             earlier_privacy: Privacy::Open,
             cache_salt: params.cache_salt.or_else(|| end_user::salt(body)),

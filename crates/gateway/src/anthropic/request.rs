@@ -143,8 +143,12 @@ pub(super) fn read(
     names.require_some(&params.messages)?;
     let (sent, sent_turns) = turns::read(params.system, params.messages)?;
     let messages_as_sent = sent.windows(2).any(|it| it[0].role == it[1].role).then(|| sent.clone());
-    let mut request =
-        ChatRequest { messages_as_sent, ..ChatRequest::new(&body, turns::join(sent), names)? };
+    let last_message_parts = sent_turns.parts_of_last;
+    let mut request = ChatRequest {
+        messages_as_sent,
+        last_message_parts,
+        ..ChatRequest::new(&body, turns::join(sent), names)?
+    };
     for fields in [WITHOUT_CHOICES, WITHOUT_SOURCES, WITHOUT_LOGPROBS] {
         request.start_only_if(refuse(&body, fields));
     }

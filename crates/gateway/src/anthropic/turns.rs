@@ -63,7 +63,7 @@ pub(super) fn read(
 ) -> Result<(Vec<Message>, SentTurns), ApiError> {
     let system = system.map(TextOr::into_text).filter(|text| !text.is_empty());
     let mut messages = Vec::from_iter(system.map(|text| Message::new(Role::System, text)));
-    let mut ends = vec![0; messages.len()];
+    let (mut ends, mut parts_of_last) = (vec![0; messages.len()], 0);
     for (turn, Turn { role, content }) in turns.into_iter().enumerate() {
         let role = match role {
             TurnRole::System => Role::System,
@@ -81,23 +81,29 @@ pub(super) fn read(
             block.add_to(&mut said, role, field)?;
         }
         ends.extend((1..=said.len()).map(|count| u32::from(count == said.len())));
+        parts_of_last = said.len();
         messages.append(&mut said);
     }
     let ends = Vec::from_iter(messages.iter().map(|it| it.role).zip(ends));
     let joined = ends.chunk_by(|earlier, later| are_joined(earlier.0, later.0));
-    let sent = joined.map(|all| (all[0].0, all.iter().map(|it| it.1).sum())).collect();
-    Ok((messages, SentTurns(sent)))
+    let joined = joined.map(|all| (all[0].0, all.iter().map(|it| it.1).sum())).collect();
+    Ok((messages, SentTurns { joined, parts_of_last }))
 }
 
-/// For each message of the [joined](join) chat, its role and how many of the client's messages end in it.
-pub(super) struct SentTurns(Vec<(Role, u32)>);
+/// How the client's messages relate to the chat's.
+pub(super) struct SentTurns {
+    /// For each message of the [joined](join) chat, its role and how many of the client's messages end in it.
+    joined: Vec<(Role, u32)>,
+    /// How many messages the client's last one has become. Each tool's result in it is a message.
+    pub(super) parts_of_last: usize,
+}
 
 impl SentTurns {
     /// How many of the client's messages are gone if truncation has dropped so many of the chat's. Those are
     /// the oldest, apart from the system prompt and the latest question.
     pub(super) fn lost_with(&self, dropped: u32) -> u32 {
-        let question = self.0.iter().rposition(|it| it.0 == Role::User);
-        let history = self.0.iter().enumerate().skip_while(|(_, it)| it.0 == Role::System);
+        let question = self.joined.iter().rposition(|it| it.0 == Role::User);
+        let history = self.joined.iter().enumerate().skip_while(|(_, it)| it.0 == Role::System);
         let lost = history.filter(|(index, _)| Some(*index) != question).take(dropped as usize);
         lost.map(|(_, it)| it.1).sum()
     }

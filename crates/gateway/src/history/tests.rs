@@ -20,7 +20,7 @@ fn calling(id: &str, arguments: &str) -> Message {
 }
 
 fn served(request: &[Message], tokens: &[Message]) -> ServedText {
-    let mut served = Asked::of(SCOPE, request).begin_reply().unwrap();
+    let mut served = Asked::of(SCOPE, request, 1).begin_reply().unwrap();
     for Message { reasoning, content, tool_calls: calls, .. } in tokens.iter().cloned() {
         served.add(&ReplyParts { reasoning: reasoning.unwrap_or_default(), content, calls });
     }
@@ -28,7 +28,7 @@ fn served(request: &[Message], tokens: &[Message]) -> ServedText {
 }
 
 fn is_among(digests: &[HistoryDigest], request: &[Message]) -> bool {
-    let history = Asked::of(SCOPE, request).history;
+    let history = Asked::of(SCOPE, request, 1).history;
     matches!(history, History::EndsWithReply { whole, .. } if digests.contains(&whole))
 }
 
@@ -47,7 +47,7 @@ fn only_leading_system_messages_and_one_question_make_no_history() {
         (vec![user("A"), calling("1", "{}"), result.clone(), result.clone()], History::Unknown),
         (vec![user("A"), calling("1", "{}"), result, user("B")], History::Unknown),
     ] {
-        assert_eq!(Asked::of(SCOPE, &messages).history, history, "{messages:?}");
+        assert_eq!(Asked::of(SCOPE, &messages, 1).history, history, "{messages:?}");
     }
 }
 
@@ -67,7 +67,7 @@ fn a_history_is_recognised_only_with_the_very_words_that_were_served() {
     assert!(!follows(&[Message { name: Some("Ann".into()), ..user("A") }, reply("On shelf 3.")]));
 
     let next = [user("A"), reply("On shelf 3."), user("B")];
-    assert_ne!(Asked::of(SCOPE + 1, &next).history, Asked::of(SCOPE, &next).history);
+    assert_ne!(Asked::of(SCOPE + 1, &next, 1).history, Asked::of(SCOPE, &next, 1).history);
 }
 
 #[test]
@@ -106,5 +106,5 @@ fn a_stopped_reply_is_recognised_and_can_be_continued() {
 #[test]
 fn a_long_message_that_is_continued_is_not_copied_for_each_choice() {
     let long = thinking(&"a".repeat(MOST_BYTES_CONTINUED), "On");
-    assert!(Asked::of(SCOPE, &[user("A"), long]).begin_reply().is_none());
+    assert!(Asked::of(SCOPE, &[user("A"), long], 1).begin_reply().is_none());
 }

@@ -11,21 +11,27 @@ use protocol::{Privacy, StreamId};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use crate::history::History;
+use crate::history::{History, MOST_FORMS};
 
 /// The older of two generations is dropped this often, so a digest lasts at most an hour.
 const GENERATION: Duration = Duration::from_secs(30 * 60);
-/// It is also dropped when the newer has this many entries. Both together then take about 35 MB.
+/// It is also dropped when the newer has this many entries. Each table then takes about 35 MB.
 const MOST_IN_A_GENERATION: usize = 1 << 19;
 /// A client's next turn can overtake the news of its last reply, if another gateway served that.
 const LONGEST_WAIT_FOR_NEWS: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct KnownHistories {
-    /// The newer comes first.
-    generations: Mutex<[Generation; 2]>,
+    whole: Table,
+    /// The places at which replies may have been stopped. Each reply has dozens, and few are ever looked for, so
+    /// they must not push the others out.
+    cut: Table,
     has_grown: Notify,
 }
+
+/// The newer generation comes first.
+#[derive(Default)]
+struct Table(Mutex<[Generation; 2]>);
 
 #[derive(Default)]
 struct Generation {
@@ -56,18 +62,46 @@ impl KnownHistories {
         timeout(LONGEST_WAIT_FOR_NEWS, once_known).await.unwrap_or(Privacy::Private)
     }
 
+    pub(super) fn get(&self, digest: HistoryDigest) -> Option<Privacy> {
+        self.whole.get(digest).max(self.cut.get(digest))
+    }
+
+    pub(crate) fn hear(&self, news: &HistoryNews) {
+        match news {
+            HistoryNews::Served { digests, .. } => {
+                let table = if digests.len() > MOST_FORMS { &self.cut } else { &self.whole };
+                table.hear(news);
+                self.has_grown.notify_waiters();
+            }
+            HistoryNews::Erased(_) => self.tables().for_each(|it| it.hear(news)),
+        }
+    }
+
+    /// Never returns.
+    pub(crate) async fn keep_forgetting(&self) {
+        loop {
+            sleep(GENERATION).await;
+            self.tables().for_each(|it| age(it.lock()));
+        }
+    }
+
+    fn tables(&self) -> impl Iterator<Item = &Table> {
+        [&self.whole, &self.cut].into_iter()
+    }
+}
+
+impl Table {
     fn get(&self, digest: HistoryDigest) -> Option<Privacy> {
         self.lock().iter().filter_map(|it| it.levels.get(&digest)).copied().max()
     }
 
-    pub(crate) fn hear(&self, news: &HistoryNews) {
+    fn hear(&self, news: &HistoryNews) {
         let mut generations = self.lock();
         match *news {
             HistoryNews::Served { stream, privacy, ref digests } => {
                 let completion = completion_of(stream);
                 if generations.iter().all(|it| !it.erased.contains(&completion)) {
                     digests.iter().for_each(|&it| generations[0].add(completion, it, privacy));
-                    self.has_grown.notify_waiters();
                 }
             }
             HistoryNews::Erased(stream) => {
@@ -81,16 +115,8 @@ impl KnownHistories {
         }
     }
 
-    /// Never returns.
-    pub(crate) async fn keep_forgetting(&self) {
-        loop {
-            sleep(GENERATION).await;
-            age(self.lock());
-        }
-    }
-
     fn lock(&self) -> MutexGuard<'_, [Generation; 2]> {
-        self.generations.lock().expect("no holder panics")
+        self.0.lock().expect("no holder panics")
     }
 }
 
@@ -155,7 +181,7 @@ mod tests {
         let known = KnownHistories::default();
         known.hear(&served(1, [QUESTION]));
         known.hear(&served(2, [HistoryDigest(3)]));
-        age(known.lock());
+        age(known.whole.lock());
         known.hear(&HistoryNews::Erased(StreamId(1 << 32)));
         known.hear(&served(1, [WHOLE]));
         let left = [WHOLE, QUESTION, HistoryDigest(3)].map(|it| known.get(it));
@@ -171,8 +197,30 @@ mod tests {
 
         known.hear(&served(1, [WHOLE]));
         for is_kept in [true, false] {
-            known.hear(&served(2, (10..).take(MOST_IN_A_GENERATION).map(HistoryDigest)));
+            let digests = (10..).take(MOST_IN_A_GENERATION).map(HistoryDigest);
+            digests.for_each(|digest| known.hear(&served(2, [digest])));
             assert_eq!(known.get(WHOLE).is_some(), is_kept);
         }
+    }
+
+    #[test]
+    fn the_places_at_which_replies_may_have_been_stopped_push_out_only_one_another() {
+        let (known, cuts) = (KnownHistories::default(), |from| (from..).map(HistoryDigest));
+        known.hear(&served(1, [WHOLE]));
+        known.hear(&served(1, cuts(3).take(MOST_FORMS + 1)));
+        assert_eq!(known.get(HistoryDigest(3)), Some(Privacy::Open));
+        (0..2).for_each(|_| known.hear(&served(2, cuts(10).take(MOST_IN_A_GENERATION))));
+        assert_eq!([WHOLE, HistoryDigest(3)].map(|it| known.get(it)), [Some(Privacy::Open), None]);
+        known.hear(&HistoryNews::Erased(StreamId(2 << 32)));
+        assert_eq!(known.get(HistoryDigest(10)), None);
+    }
+
+    #[test]
+    #[should_panic(expected = "the reply that was kept has lost its digest")]
+    fn erasing_one_of_two_identical_replies_leaves_the_other_known() {
+        let known = KnownHistories::default();
+        [1, 2].into_iter().for_each(|stream| known.hear(&served(stream, [WHOLE])));
+        known.hear(&HistoryNews::Erased(StreamId(1 << 32)));
+        assert!(known.get(WHOLE).is_some(), "the reply that was kept has lost its digest");
     }
 }

@@ -60,7 +60,7 @@ pub(crate) struct Reply {
     pub(crate) echoed: Position,
     /// Set until those have been read.
     echo: Option<Box<Echo>>,
-    /// Set until the reply has joined its chat's history, if later turns may be open to peers.
+    /// Set if later turns may be open to peers.
     served: Option<Box<ServedText>>,
     /// What has been read so far: characters of content, calls, and tokens of reasoning.
     characters: usize,
@@ -199,6 +199,16 @@ impl Reply {
         }
     }
 
+    /// The same for a reply that is read again. Only the gateway that opened it has weighed its history, so
+    /// this does nothing unless the question is known to be as open as the reply.
+    pub(crate) fn add_to_history_if_known(&mut self, asked: &Asked) {
+        let (known, level) = (&self.upstream.shared.known_histories, self.opened.privacy.of_chat());
+        let is_as_open = |digest| known.get(digest).is_some_and(|it| it <= level);
+        if asked.question_digests().into_iter().all(is_as_open) {
+            self.add_to_history(asked);
+        }
+    }
+
     fn share(&self, digests: Vec<HistoryDigest>) {
         let (stream, privacy) = (self.stream, self.opened.privacy.of_chat());
         self.upstream.share(HistoryNews::Served { stream, privacy, digests });
@@ -232,7 +242,7 @@ impl Reply {
                 return std::future::pending().await;
             }
             let progress = self.decode_new(tokens);
-            if let Some(served) = self.served.take_if(|_| matches!(progress.end, Some(Ok(_)))) {
+            if let (Some(served), Some(Ok(_))) = (&self.served, &progress.end) {
                 self.share(served.whole_digests());
             }
             if !progress.steps.is_empty() || progress.end.is_some() {
@@ -393,6 +403,7 @@ impl Reply {
 
 impl Drop for Reply {
     fn drop(&mut self) {
+        // Even if all was written, the client's user may have stopped it before all was shown.
         if let Some(served) = self.served.take() {
             self.share(served.cut_digests());
         }

@@ -1,5 +1,6 @@
 //! A request with a history is open to peers only if that history is known to have been.
 
+use protocol::Privacy;
 use serde_json::{Value, json};
 
 use crate::rig::{FINISHED, Ledger, Rig};
@@ -168,6 +169,84 @@ async fn a_flag_that_is_not_understood_keeps_the_chat_from_peers() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_flag_that_is_not_understood_asks_for_the_record_of_a_private_chat() {
+    for (api, vouches) in APIS.into_iter().flat_map(|api| [(api, false), (api, true)]) {
+        let (mut desk, mut turns) = (Desk::new(api).await, Vec::new());
+        desk.headers.extend(vouches.then_some(VOUCHING));
+        for fields in [json!({"private": true}), json!({"sensitive": true, "privacy": "open"})] {
+            desk.level(&["A"], fields).await;
+            let asked = desk.ledger.latest.take().unwrap();
+            turns.push((asked.turn(), asked.has_unknown_history()));
+        }
+        assert_eq!(turns[0], turns[1]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_remark_beside_a_tools_result_is_open_only_if_they_are_one_message() {
+    let turn = |role, content| json!({"role": role, "content": content});
+    let call = json!({"type": "tool_use", "id": "1", "name": "renew", "input": {}});
+    let result = json!({"type": "tool_result", "tool_use_id": "1", "content": "Done."});
+    let remark = json!({"type": "text", "text": "Go on."});
+    let mut desk = Desk::new(MESSAGES).await;
+    // The scripted reply joins the call, as the rest of the assistant's turn.
+    let mut history = vec![turn("user", json!("A")), turn("assistant", json!([call]))];
+    desk.headers.push(VOUCHING);
+    desk.level(&[], json!({"messages": history})).await;
+    desk.headers.clear();
+    history[1] = turn("assistant", json!([{"type": "text", "text": REPLY}, call]));
+    for (question, level) in [
+        (vec![json!([result, remark])], "open"),
+        (vec![json!([result]), json!([remark])], "private"),
+        (vec![json!([remark]), json!([result, remark])], "private"),
+        (vec![json!([result, result, remark])], "private"),
+    ] {
+        let question = question.into_iter().map(|blocks| turn("user", blocks));
+        let messages = Vec::from_iter(history.iter().cloned().chain(question));
+        assert_eq!(desk.level(&[], json!({"messages": messages})).await, level, "{messages:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reply_that_is_stopped_after_all_of_it_was_written_is_a_known_history() {
+    let mut desk = Desk::new(CHAT).await;
+    desk.ledger.texts.extend([" Turn", " left", " there."].map(Vec::from));
+    desk.level(&["A"], json!({})).await;
+    assert_eq!(desk.level(&["A", REPLY, "B"], json!({})).await, "open");
+}
+
+/// The level of the turn that follows a background response, which ends after the request that started it.
+async fn level_after_background(fields: Value, is_read_at_a_new_gateway: bool) -> String {
+    let mut desk = Desk::new(RESPONSES).await;
+    let mut first = json!({"model": "default", "input": "A", "background": true});
+    first.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
+    desk.ledger.end = None;
+    let started = desk.ledger.call(&mut desk.rig, RESPONSES.0, &[], &first).await.json().await;
+    desk.ledger.end = FINISHED;
+    desk.ledger.streams.values_mut().for_each(|(_, end)| *end = FINISHED);
+    if is_read_at_a_new_gateway {
+        desk.rig = Rig::with(|settings| settings.seed = Some(2)).await;
+    }
+    let poll = format!("GET /v1/responses/{}", started["id"].as_str().unwrap());
+    let read = desk.ledger.call(&mut desk.rig, &poll, &[], &Value::Null).await.json().await;
+    assert_eq!(read["status"], "completed");
+    desk.level(&["A", REPLY, "B"], fields).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_background_response_joins_its_history_when_it_is_read_if_its_question_is_known() {
+    assert_eq!(level_after_background(json!({}), false).await, "open");
+    assert_eq!(level_after_background(json!({}), true).await, "private");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the chat has lost its peers")]
+async fn a_background_response_for_a_named_user_joins_its_history() {
+    let level = level_after_background(json!({"safety_identifier": "ann"}), false).await;
+    assert_eq!(level, "open", "the chat has lost its peers");
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_flag_that_the_apis_describe_makes_a_chat_private() {
     let document = Rig::start().await.get("/openapi.json").await.json().await;
     let schemas = document["components"]["schemas"].as_object().unwrap();
@@ -181,7 +260,7 @@ async fn no_flag_that_the_apis_describe_makes_a_chat_private() {
         let body =
             json!({"model": "default", "messages": [{"role": "user", "content": "A"}], name: true});
         desk.ledger.call(&mut desk.rig, CHAT.0, &[], &body).await;
-        assert!(desk.ledger.latest.iter().all(|it| !it.has_unknown_history()), "{name}");
+        assert!(desk.ledger.applied.values().all(|&it| it == Privacy::Open), "{name}");
         tried += 1;
     }
     assert!(tried >= 8, "{tried}");

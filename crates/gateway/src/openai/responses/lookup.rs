@@ -7,14 +7,16 @@ use axum::extract::{FromRequestParts, Path};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
+use model::{Chat, Role};
 use protocol::CallerId;
-use protocol::serving::{Opened, Refusal, SealKey, StreamAction};
+use protocol::serving::{OpenStream, Opened, Refusal, SealKey, StreamAction};
 
 use super::events::{ResponseEvents, whole_copies};
 use super::id::ResponseId;
 use super::object::ResponseHead;
 use super::stored::StoredSettings;
 use crate::auth::Caller;
+use crate::history::Asked;
 use crate::http::error::ApiError;
 use crate::http::headers::stream_headers;
 use crate::http::sse::EventSource;
@@ -36,6 +38,8 @@ pub(crate) struct StoredResponse {
     /// Where it has been found, if it has.
     holder: OnceLock<Holder>,
     caller: CallerId,
+    /// The salt of the user whom the request's headers name.
+    end_user: Option<String>,
     kind: RequestKind,
     /// The request's permit, to which everything that is read is charged.
     permit: Arc<Permit>,
@@ -63,6 +67,7 @@ impl StoredResponse {
             stream: name.stream(caller.id),
             holder: OnceLock::new(),
             caller: caller.id,
+            end_user: caller.end_user.clone(),
             kind: caller.kind,
             permit: caller.permit.clone(),
         }
@@ -186,7 +191,23 @@ impl StoredResponse {
         };
         self.permit.reserve_memory(size.memory(whole_copies))?;
         self.permit.pay_for_read(size.replay_traffic(opened.committed)).await?;
-        Ok(self.holder().reread(self.stream.id, opened.clone(), stop, self.caller))
+        let mut reply = self.holder().reread(self.stream.id, opened.clone(), stop, self.caller);
+        if let Some(asked) = self.asked_in_background(&head.label) {
+            reply.add_to_history_if_known(&asked);
+        }
+        Ok(reply)
+    }
+
+    /// What a background response answers, since the request that started it may not have read it. A salt from
+    /// that request's body is not stored, so with one this is a question that is not known.
+    fn asked_in_background(&self, label: &StoredSettings) -> Option<Asked> {
+        // The digests of a question leave out the start of a reply, so they could not vouch for it.
+        label.input.last().filter(|it| label.background && it.role != Role::Assistant)?;
+        let request = OpenStream {
+            cache_salt: self.end_user.clone(),
+            ..OpenStream::new(self.stream.id, self.caller, Chat::new(Vec::new()))
+        };
+        Some(Asked::of(request.cache_scope(), &label.input, 1))
     }
 
     /// The response as it stands. One that is running shows no text, so that polling is cheap.
