@@ -727,3 +727,176 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1582](bug-1582-a-damaged-pdf-lost-words.md): a PDF file that was cut short was accepted, with words missing.
 - [1583](bug-1583-an-old-gateway-erased-the-terms.md): saving the page at a gateway of 0.3 erased the terms of use.
 - [1584](bug-1584-a-request-is-cancelled-as-its-cluster-becomes-a-cell.md): a request can be cancelled if an anchor fails just as its cluster becomes a cell.
+
+## Found at 57127203, or since
+- [1408](bug-1408-noise-costs-the-peers-gain.md): noise in the times of passes costs an anchor its peers' gain.
+- [1420](bug-1420-the-cap-on-chats-comes-on-late.md): the cap on chats comes on late.
+- [1440](bug-1440-every-question-is-taken-for-one-about-the-library.md): every question is taken for one about the library (open).
+- [1442](bug-1442-a-restarted-gateway-searches-by-words-alone.md): a restarted gateway searches by words alone (open).
+- [1511](bug-1511-up-cannot-start-two-lone-cells.md): `up` cannot start two cells of one anchor each (open).
+- [1552](bug-1552-busy-anchors-admit-and-drop-terminals.md): busy anchors admit and drop terminals without end.
+- [1570](bug-1570-drafts-delay-first-tokens.md): drafts delay first tokens by more than the benchmark allows.
+- [1600](bug-1600-trimmed-chat-reached-peers.md): a private chat reached peers once its application trimmed it.
+- [1601](bug-1601-paused-chat-reached-peers.md): a private chat reached peers after a pause of a day.
+- [1602](bug-1602-an-old-gateway-takes-prompts-back.md): one gateway of 0.3 took every gateway back to the old prompts.
+- [1603](bug-1603-more-bugs-remain-beside-0-3.md): more bugs than were listed remained while 0.3 ran.
+- [1604](bug-1604-users-of-one-key-shared-a-cache.md): one user of an application could test guesses at another's prompt.
+- [1605 and 1611](bug-1605-removed-anchor-without-proof-keeps-text.md): a removed anchor kept all its text, or erased a last copy.
+- [1606](bug-1606-crashed-anchor-leaves-kv-blocks.md): a crashed anchor left KV blocks in shared memory for good.
+- [1607](bug-1607-copied-text-outlasts-an-idle-chat.md): copied text stayed on the clipboard after an idle chat.
+- [1608](bug-1608-a-tools-definition-forges-a-result.md): a tool's definition could spell a result.
+- [1610](bug-1610-stored-response-was-dropped-for-room.md): a stored response was erased to make room.
+- [1612](bug-1612-unknown-flag-ran-as-open.md): a request for privacy under an unknown name ran as open.
+- [1614](bug-1614-an-address-can-be-guessed-from-the-ledger.md): a patron's address could be guessed from the ledger.
+- [1615](bug-1615-totals-that-were-shown-can-be-lost.md): totals that were shown can be lost (open).
+- [1616](bug-1616-clients-trust-a-revoked-certificate.md): clients trusted a stolen gateway's certificate for ever.
+- [1617](bug-1617-rolled-back-anchors-serve-beside-a-later-disk.md): rolled-back anchors went on serving beside a disk that proved the loss.
+- [1620](bug-1620-passages-for-a-patrons-own-file.md): a question about a patron's own file was given the library's passages.
+- [1621](bug-1621-passages-depend-on-the-load.md): a question's passages depend on the load (open).
+- [1622](bug-1622-lax-tools-arguments-break-their-schema.md): the arguments of a tool that is not strict can break its schema.
+- [1623](bug-1623-a-stop-string-cuts-json.md): a stop string cut a reply's JSON.
+- [1623](bug-1623-strict-reply-breaks-its-format.md): a strict reply broke its `format`.
+- [1624](bug-1624-a-stop-string-shows-a-control-token.md): a stop string showed a control token.
+- [1625](bug-1625-an-old-cluster-keeps-a-false-end-token.md): a cluster that began with 0.3 keeps a false end token, and `doctor` is silent (open).
+- [1626](bug-1626-granite-is-converted-less-exactly.md): Granite is converted less exactly than other models (open).
+- [1628](bug-1628-offline-a-missing-template-is-taken-as-absent.md): offline, a missing second template is taken not to exist (open).
+- [1629](bug-1629-predict-mistimes-some-models.md): `predict` times the wrong work for some models (open).
+- [1630](bug-1630-the-default-assumes-a-fast-link.md): the default assumes a link of 25 Gbit/s.
+- [1633](bug-1633-a-lost-cell-keeps-places-that-it-does-not-use.md): a lost cell keeps places that it does not use (open).
+- [1634](bug-1634-a-sandbox-without-an-idle-core-is-taken-for-hung.md): a sandbox that gets no idle core is taken for hung (open).
+- [1635](bug-1635-a-long-query-takes-the-reranker.md): a long query takes the reranker from other keys (open).
+- [1636](bug-1636-a-recovery-gives-up-at-a-silent-link.md): a recovery gives up at a silent link (open).
+- [1638](bug-1638-waiting-records-kept-private-chats-out.md): records that could not expire kept new private chats out.
+- [1639](bug-1639-a-stream-that-crashes-anchors-slowly-is-never-ended.md): a stream that crashes anchors after a minute is never ended (open).
+- [1640](bug-1640-an-edited-setting-keeps-an-anchor-out.md): an anchor that restarts just after a setting is edited exits (open).
+- [1650](bug-1650-two-accounts-delay-every-long-prompt.md): two accounts delay every long prompt (open).
+- [1651](bug-1651-fewer-than-600-streams-are-admitted.md): fewer than the promised 600 streams are admitted.
+- [1652](bug-1652-a-lost-cell-paused-other-cells.md): replies in other cells paused while one cell had no power.
+- [1653](bug-1653-a-recurrent-model-pauses-for-long.md): a recurrent model's replies paused for up to 3.8 s after a kill.
+- [1656](bug-1656-a-recovered-cell-exceeds-at-once.md): a recovered cell exceeds a key's `--at-once` (open).
+- [1660](bug-1660-windows-logon-input-is-missed.md): on Windows the peer misses input at the logon screen (open).
+- [1700](bug-1700-refused-question-reached-peers.md): a private question that was refused reached peers with the next turn.
+- [1701](bug-1701-joined-messages-passed-for-a-first-turn.md): after a recovery, two joined messages passed for a first turn.
+- [1702](bug-1702-choices-multiplied-the-readers.md): several choices multiplied the peers that read a prompt.
+- [1703 and 1704](bug-1703-choice-loses-late-erasures.md): `anchors choose` served clients in the middle of a choice.
+- [1704](bug-1704-choice-serves-before-it-erases.md): `anchors choose` served an erased reply before it repeated the erasure.
+- [1705](bug-1705-revocations-stop-reaching-cells-with-many-keys.md): with many keys, no revocation reached a cell.
+- [1706](bug-1706-a-slow-link-keeps-revocations-from-a-cell.md): with documents, a slow link kept every revocation from a cell.
+- [1707 and 1709](bug-1707-revisions-of-two-histories.md): pages of two histories were compared by their revisions.
+- [1708](bug-1708-backup-drops-lost-terminals.md): `backup` dropped the list of terminals after a lost disk.
+- [1709](bug-1709-new-directory-reuses-a-revision.md): a new directory used a revision again.
+- [1710](bug-1710-an-operator-erases-anothers-change.md): one operator erased another's change without seeing it.
+- [1711](bug-1711-failed-recovery-answers-for-the-next.md): a recovery that was told to keep replies erased them.
+- [1712](bug-1712-repeated-restore-revokes-kept-keys.md): a repeated restore revoked the keys that it was told to keep.
+- [1713](bug-1713-anchor-that-cannot-dial-out-keeps-text.md): an anchor that could not dial out stored every new chat, and erased none.
+- [1714](bug-1714-text-stays-until-an-anchor-may-vote.md): erased text stayed on an anchor that heard the others, but had not rejoined.
+- [1715](bug-1715-erased-chat-stays-in-shared-memory.md): part of an erased chat's KV cache stayed in shared memory.
+- [1716](bug-1716-one-request-ends-the-anchors-of-gpt-oss.md): one request could end every anchor that served gpt-oss.
+- [1717](bug-1717-a-deadly-request-reached-a-third-anchor.md): a deadly request reached a third anchor.
+- [1718](bug-1718-a-patron-removes-the-system-prompt.md): a patron could remove or override the system prompt.
+- [1719](bug-1719-tags-that-the-guard-never-found.md): users could spell tags that the guard never found.
+- [1720](bug-1720-a-files-time-ends-every-terminal.md): one file's time in a shared folder ended every terminal.
+- [1721](bug-1721-a-link-in-the-shared-folder-is-followed.md): a link in the shared folder made terminals overwrite their own files.
+- [1722](bug-1722-a-repeated-prompt-ends-a-terminal.md): a repeated prompt ended a terminal with a recurrent drafter.
+- [1723](bug-1723-a-document-of-headings-stops-the-gateway.md): a document of headings took a gateway to 2 GB.
+- [1724](bug-1724-a-service-takes-terms-that-an-old-gateway-leaves-out.md): a service took terms that a gateway of 0.3 left out.
+- [1730](bug-1730-markdown-sections-vanish.md): every other section of a Markdown file vanished.
+- [1731](bug-1731-a-web-page-loses-text.md): a web page lost captions, footers and lists.
+- [1732](bug-1732-hidden-and-struck-text-is-told-as-fact.md): hidden notices and old prices were told as fact.
+- [1733](bug-1733-a-pdf-loses-numbers.md): a PDF lost numbers that looked like page numbers.
+- [1734](bug-1734-a-table-is-read-column-by-column.md): a PDF's table was read column by column.
+- [1735](bug-1735-letters-are-lost-or-swapped.md): letters of Hindi and Thai were lost, and Chinese ones swapped.
+- [1736](bug-1736-form-values-and-footnotes-are-misread.md): a form lost its values, and "$5" with a footnote became "$51".
+- [1737](bug-1737-scanned-pages-are-dropped-in-silence.md): scanned pages and typed-on text were dropped in silence.
+- [1738](bug-1738-a-file-is-refused-for-its-commas.md): an ordinary file was refused for its commas, or for coming fourth.
+- [1740](bug-1740-truncation-drops-a-thinking-chats-history.md): truncation dropped a thinking model's whole history.
+- [1741](bug-1741-a-second-system-message-unmakes-the-first.md): a second system message made the first the user's.
+- [1742](bug-1742-gemma-4-never-sees-a-result.md): Gemma 4 never saw a result that came late.
+- [1743](bug-1743-arguments-defaults-and-efforts-break-the-chat.md): an earlier call's arguments, a default or an effort broke the chat.
+- [1744](bug-1744-a-continued-reply-gives-reasoning-as-its-answer.md): a continued reply gave its reasoning as the answer.
+- [1745](bug-1745-a-continued-response-becomes-two-turns.md): a continued response became two turns.
+- [1746](bug-1746-a-file-is-lost-with-a-stopped-reply.md): a patron's file was never sent if its first reply was stopped.
+- [1747](bug-1747-continue-is-searched-for.md): with documents, Continue did not continue.
+- [1750](bug-1750-a-changed-request-got-the-old-reply.md): a changed request got the old reply.
+- [1751](bug-1751-fields-were-ignored-in-some-apis.md): fields of one API were ignored in the others.
+- [1751](bug-1751-template-variables-do-not-override-the-effort.md): a template's variables did not override the effort.
+- [1752](bug-1752-a-header-of-0-switched-the-assistant-on.md): a header of 0 switched the assistant on.
+- [1753](bug-1753-echo-scores-an-end-token-as-impossible.md): `echo` scored an end token as impossible.
+- [1754](bug-1754-log-probabilities-do-not-match-their-tokens.md): a completion's log probabilities did not match their tokens.
+- [1755](bug-1755-a-resumed-stream-has-no-guard.md): a resumed stream has no guard against a hidden cut (open).
+- [1756](bug-1756-a-new-request-met-its-own-tombstone.md): a new request met its own tombstone.
+- [1757](bug-1757-a-refused-request-ran.md): a refused request ran all the same.
+- [1758](bug-1758-restore-ignores-the-recorded-model.md): `restore` ignored the recorded context and format of weights.
+- [1760](bug-1760-three-figures-were-wrong.md): cached tokens, dropped messages and `stop_reason` were wrong.
+- [1761](bug-1761-progress-and-request-ids-went-missing.md): progress and request ids went missing.
+- [1762](bug-1762-a-row-of-usage-is-short-and-not-marked.md): a row of `usage` is short and not marked (open).
+- [1763](bug-1763-untrue-figures-on-the-dashboard.md): the dashboard said untrue things of terminals and outages.
+- [1764](bug-1764-a-terminal-is-blamed-for-a-missing-draft-model.md): a terminal is blamed when the anchors offer no draft model.
+- [1765](bug-1765-the-terms-can-be-skipped.md): patrons could chat without agreeing to the terms of use.
+- [1766](bug-1766-the-demo-with-a-witness-or-cells.md): the demo did not work with a witness or with cells.
+- [1767](bug-1767-steps-of-the-manual-fail.md): some steps of the manual fail as printed (partly open).
+- [1768](bug-1768-the-lab-counts-too-few-chats-as-read.md): the lab counts too few chats as read.
+- [1769](bug-1769-drafts-cost-tokens-in-an-overload.md): drafts cost tokens in a sudden overload.
+- [1770](bug-1770-a-token-has-one-price-at-any-position.md): questions on a long document pause every reply.
+- [1771](bug-1771-echo-is-admitted-as-plain-prefill.md): requests with `echo` are admitted to a long queue.
+- [1772](bug-1772-bad-peers-slow-a-few-clients.md): bad peers slow the slowest replies of a few clients.
+- [1773](bug-1773-download-sessions-take-a-core.md): one token's download sessions can take half of an anchor's core.
+- [1774](bug-1774-closing-downloads-stall-an-anchor.md): download sessions that close together stall an anchor's peers.
+- [1775](bug-1775-one-token-keeps-others-from-fetching.md): one join token can keep all other terminals from fetching a model.
+- [1776](bug-1776-terminals-records-are-wrong.md): terminals are blamed, refused or forgiven wrongly.
+- [1777](bug-1777-a-file-crosses-the-link-many-times.md): a draft model crosses a branch's link many times.
+- [1778](bug-1778-a-download-crawls-or-never-ends.md): a download crawls, or never ends.
+- [1779](bug-1779-a-terminal-passes-its-limits.md): a terminal keeps a port open, passes its disk's limit, or works with no watcher.
+- [1780](bug-1780-standbys-with-no-room.md): long chats are mirrored to a standby that has no room.
+- [1781](bug-1781-own-drafts-take-unbounded-memory.md): an anchor's own drafts take memory that no setting bounds.
+- [1782](bug-1782-long-chats-stop-the-service-on-a-slow-link.md): one key's long chats stop the service on a slow link (open).
+- [1783](bug-1783-a-large-document-pauses-all-replies.md): a large document pauses all replies (open).
+- [1784](bug-1784-snapshot-is-sent-by-calling-back.md): a blocked port and one dead machine stopped a cluster with a witness.
+- [1785](bug-1785-a-document-is-lost-to-patrons-with-the-directory.md): a document that was being replaced is lost to patrons with the directory (open).
+- [1786](bug-1786-a-healthy-gateway-refuses-patrons.md): a restarted gateway is healthy, but refuses patrons (open).
+- [1787](bug-1787-clients-hang-after-a-cut-of-a-minute.md): clients hang after a cut of a minute (open).
+- [1788](bug-1788-sigterm-is-lost-between-two-models.md): an anchor ignores SIGTERM between two models (open).
+- [1789](bug-1789-patrons-take-many-shares-of-the-embedding-model.md): patrons take many keys' shares of the embedding model (open).
+- [1790](bug-1790-two-paths-gave-up-on-the-directory-early.md): some chats ran as private although the directory answered in time.
+- [1791](bug-1791-an-emptied-anchor-is-sent-the-ledger-twice.md): an emptied anchor is sometimes sent the ledger twice (open).
+- [1920](bug-1920-join-refuses-an-erased-disk.md): `join` refused a removed server that had erased its ledger.
+- [1960](bug-1960-text-beside-a-call-is-dropped.md): what the assistant said beside a call was dropped.
+- [1961](bug-1961-a-count-leaves-out-the-system-prompt.md): a count of tokens left out the operator's system prompt.
+- [1980](bug-1980-the-dashboard-loses-the-result-of-an-upload.md): the dashboard lost an upload's result, and names had two spellings.
+- [1981](bug-1981-the-search-misses-words.md): the search missed "ascenseur", "wifi" and Thai.
+- [2000](bug-2000-one-schema-ends-the-anchors.md): one small schema ended two anchors.
+- [2001](bug-2001-rewriting-schemas-takes-an-anchors-threads.md): rewriting one request's schemas took 13 s of an anchor's own thread.
+- [2002](bug-2002-pattern-is-read-in-rusts-dialect.md): a pattern was read in Rust's dialect.
+- [2003](bug-2003-node-transport-sends-the-key-to-another-host.md): the Node transport sent the key to another host.
+- [2004](bug-2004-a-strict-repeat-got-the-lax-call.md): a repeat that made its tool strict got the lax call.
+- [2020](bug-2020-an-erasure-misses-a-request-on-another-api.md): in cells, an erasure on one API missed a request that was on its way on another.
+- [2021](bug-2021-a-cell-drops-a-repeated-erasure.md): in a cell, `anchors choose` said that it repeated an erasure, and did not.
+- [2022](bug-2022-a-repeated-deletion-gets-404-after-cells-remove.md): a repeated deletion gets 404 after `cells remove` (open).
+- [2023](bug-2023-a-reading-loses-its-summary.md): two clients that read one finished reply could get it without its summary.
+- [2024](bug-2024-a-directory-forgets-embedding-models.md): a new directory forgot which files an embedding model's name meant.
+- [2025](bug-2025-an-invited-cell-gets-another-context.md): a cell that is invited with `--model` gets another context (open).
+- [2026](bug-2026-a-change-of-settings-renames-the-model.md): a change of a model's settings renames the model (open).
+- [2027](bug-2027-a-terminals-count-falls-if-its-token-was-replaced.md): a terminal's count falls if its join token was replaced (open).
+- [2028](bug-2028-no-server-can-join-a-lone-witness.md): no server can join a witness that alone survives (open).
+- [2029](bug-2029-restored-totals-vanish-with-a-forgotten-cell.md): restored totals vanish with a forgotten cell (open).
+- [2030](bug-2030-backup-drops-a-replaced-servers-settings.md): a replaced server's first backup dropped the lost server's own settings.
+- [2040](bug-2040-a-repeat-can-switch-the-search-off.md): a repeat can switch the search off, and gets the first reply.
+- [2050](bug-2050-an-erasure-is-told-in-the-last-patrons-language.md): the news of an erasure stayed in the last patron's language.
+- [2060](bug-2060-framed-text-is-taken-as-hidden.md): a PDF lost the text inside a frame.
+- [2061](bug-2061-typed-tabs-shift-columns.md): typed tabs put cells under the wrong headings.
+- [2062](bug-2062-a-real-hyphen-is-dropped.md): a hyphen that ended a PDF's line was deleted from an address.
+- [2063](bug-2063-a-style-that-shows-text-is-skipped.md): text was left out because the rule that shows it was not understood.
+- [2064](bug-2064-some-white-text-is-kept.md): some white text on a web page is kept with no note.
+- [2070](bug-2070-a-flagged-question-was-open-when-asked-again.md): a question that an unknown flag made private was open when asked again.
+- [2071](bug-2071-a-remark-beside-results-lost-its-peers.md): a remark beside tools' results made a chat private.
+- [2072](bug-2072-a-background-response-lost-its-peers.md): the turn after a background response was private (partly open).
+- [2073](bug-2073-a-reply-stopped-late-lost-its-peers.md): a reply that was stopped after its last token was written made a chat private.
+- [2074](bug-2074-open-chats-lose-their-digests.md): an open chat can lose its digest, and so its peers (open).
+- [2080](bug-2080-a-harmless-format-was-refused.md): a harmless `format` was refused.
+- [2081](bug-2081-a-chat-that-opens-with-a-result-was-refused.md): a chat that opens with a result was refused.
+- [2082](bug-2082-advice-after-a-revocation-broke-a-lone-gateway.md): the advice after a revocation broke a machine that has only a gateway.
+- [2083](bug-2083-choosing-a-side-that-has-lost-a-voter-is-a-dead-end.md): choosing a side that has lost a voter is a dead end (open).
+- [2084](bug-2084-a-new-ledger-raises-a-service-in-mid-upgrade.md): a new ledger raises the version of a service in mid-upgrade (open).
+- [2085](bug-2085-text-stays-where-only-a-follower-can-call.md): erased text stays on an anchor that only a follower can call (open).
+- [2086](bug-2086-a-later-disk-that-choose-missed-is-deleted-unread.md): a later disk that `choose` missed is deleted unread (open).
+- [2087](bug-2087-a-removal-was-shown-before-a-cell-knew.md): a removal was shown as finished before any cell knew of it.
