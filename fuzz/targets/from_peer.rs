@@ -177,6 +177,7 @@ impl Anchor {
     fn take(&mut self, stream: usize) {
         let owned = OwnedStream {
             is_level_pending: false,
+            choice: protocol::ChoiceRank::ONLY,
             stream: StreamId(stream as u128),
             epoch: Epoch(0),
             account: AccountId(0),
