@@ -79,4 +79,4 @@ One stolen server would then not be enough. The price is a certificate for each 
 - **P19:** the change for [bug 1638](bugs/bug-1638-waiting-records-kept-private-chats-out.md) was taken back.
 - **P6** says "hears no other" again, and the two cases that break it are listed under bug 679. The two rows on repeated writes now give the guard's conditions.
 - **D22's** cost, and bugs 167, 948, 1100 and 1330, are in the known issues.
-- **Three more tests changed afterwards.** The mock of `fetch` in `page.test.js` now answers only the question, since a request for the page's settings could take a piece of the reply. `a_user_cannot_write_an_added_token_that_is_a_marker_and_loses_none_of_its_text` now also requires that the assistant cannot spell `<tool_response>`, and shows what it may spell with `<tool_call>`. In `certificates_are_revoked_in_the_whole_service_or_nowhere`, the clients that ask during `--revoke-old` no longer check the certificate, since that command now replaces their authority too. Each gateway must then pass the check with the new one.
+- **Four more tests changed afterwards.** The mock of `fetch` in `page.test.js` now answers only the question, since a request for the page's settings could take a piece of the reply. `a_user_cannot_write_an_added_token_that_is_a_marker_and_loses_none_of_its_text` now also requires that the assistant cannot spell `<tool_response>`, and shows what it may spell with `<tool_call>`. In `certificates_are_revoked_in_the_whole_service_or_nowhere` and `no_request_is_refused_because_certificates_are_being_revoked`, the clients that ask during `--revoke-old` no longer check the certificate, since that command now replaces their authority too. Each gateway must then pass the check with the new one.

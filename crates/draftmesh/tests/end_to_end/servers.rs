@@ -57,7 +57,7 @@ use secrets::{Folder, Role};
 use serde_json::json;
 use stand_in::Weights;
 
-use self::rig::{PROGRAM, Server, cluster, small_model, sum, until};
+use self::rig::{PROGRAM, Server, answer_to, cluster, small_model, sum, until};
 
 const PEERS: &str = "draftmesh_peers";
 
@@ -233,8 +233,10 @@ async fn no_request_is_refused_because_certificates_are_being_revoked() {
     .to_string();
     let client = async || {
         loop {
-            let (status, body) =
-                servers[1].http("POST /v1/chat/completions", &key, &question).await;
+            let mut curl = servers[1].curl("POST /v1/chat/completions", &key, &question);
+            // Clients trust no one authority throughout, since theirs is replaced too.
+            curl.arg("--insecure");
+            let (status, body) = answer_to(curl).await;
             assert_eq!(status, 200, "{body}");
         }
     };
@@ -248,4 +250,5 @@ async fn no_request_is_refused_because_certificates_are_being_revoked() {
         () = rotations => {}
         _ = futures::future::join_all((0..16).map(|_| client())) => {}
     }
+    until(async || servers[1].answers(&key).await == 200).await;
 }
