@@ -6,4 +6,4 @@
 
 **Cause.** `plan` in `server/src/anchors/choice.rs` goes on without a silent voter of the chosen ledger, which a restarted anchor must hear. `recover` counts the copy that was given up as a rival, for a reason that has not been traced.
 
-**Test.** None yet.
+**Test.** `choosing_a_stopped_side_that_has_lost_a_voter_is_no_dead_end`, which is expected to fail. It calls the functions of `replication::operator`, so a refusal that only the server's `plan` made would not show in it.

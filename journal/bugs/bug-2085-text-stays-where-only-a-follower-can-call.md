@@ -8,4 +8,4 @@
 
 **Cure to try.** Let any member that serves offer it.
 
-**Test.** None yet.
+**Test.** `erased_text_leaves_one_that_cannot_dial_out_and_that_only_a_follower_can_call`, which is expected to fail.

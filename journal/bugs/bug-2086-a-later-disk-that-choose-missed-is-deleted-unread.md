@@ -8,4 +8,4 @@
 
 **Cure to try.** Have such an anchor repeat its revocations and erasures before it gives its ledger up. Until then, start every later disk before `choose`, or give `--replies erase`.
 
-**Test.** None yet.
+**Test.** `a_revocation_is_repeated_from_a_later_disk_that_was_away_when_the_loss_was_accepted`, which is expected to fail. It loses a revocation, and no test loses an erasure.

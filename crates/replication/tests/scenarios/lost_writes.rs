@@ -5,7 +5,7 @@ use draftmesh_replication::MemoryDisk;
 use crate::branches::keep;
 use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
 use crate::notes::{CHAT, Command};
-use crate::rollbacks::{begin_timeline, go_on, rolled_back};
+use crate::rollbacks::{begin_timeline, go_on, roll_back_after, rolled_back};
 use crate::splits::serve_apart;
 
 const VOTERS: [usize; 3] = [0, 1, 2];
@@ -108,4 +108,34 @@ fn erased_text_leaves_a_ledger_that_has_stopped_for_a_rival() {
         assert!(!cluster.disk(1).contains(CHAT.as_bytes()), "the stopped ledger keeps the text");
     }
     cluster.take_restarts();
+}
+
+/// Bug 2086.
+#[test]
+#[should_panic(expected = "the revocation is lost")]
+fn a_revocation_is_repeated_from_a_later_disk_that_was_away_when_the_loss_was_accepted() {
+    const KEY: &str = "a key that has leaked";
+    let is_revoked = |it: &Cluster, anchor| it.state(anchor).kept.iter().any(|text| text == KEY);
+    let mut cluster = Cluster::serving(4, 7);
+    begin_timeline(&mut cluster, 1, false);
+    roll_back_after(&mut cluster, |cluster| {
+        cluster.tell(0, Action::Propose(Command::Revoke(KEY.into())));
+        cluster.until(|it| it.state(LEARNER).kept == [KEY]);
+        cluster.run(ms(300));
+    });
+    go_on(&mut cluster);
+    cluster.start(LEARNER);
+    cluster.until(|it| are_paused(it, &VOTERS));
+    cluster.kill(LEARNER);
+    assert_eq!(cluster.stored(LEARNER).kept, [KEY]);
+    begin_timeline(&mut cluster, 3, true);
+    cluster.until(none_is_paused);
+    assert!(!is_revoked(&cluster, 0));
+
+    cluster.start(LEARNER);
+    cluster.run(2 * COMPACT_EVERY);
+    cluster.take_restarts();
+    // To wait for another choice, which could read the disk, would do as well.
+    let waits = are_paused(&cluster, &VOTERS) && cluster.stored(LEARNER).kept == [KEY];
+    assert!(is_revoked(&cluster, 0) || waits, "the revocation is lost");
 }

@@ -146,3 +146,20 @@ fn a_voter_that_no_other_can_call_copies_their_compacted_log_and_is_elected() {
     cluster.kill(leader);
     assert!(cluster.commits_through(&[blocked]) < ms(10_000));
 }
+
+/// Bug 2085.
+#[test]
+#[should_panic(expected = "the anchor that only a follower can call keeps the text")]
+fn erased_text_leaves_one_that_cannot_dial_out_and_that_only_a_follower_can_call() {
+    let mut cluster = keeping_a_chat(3, 10);
+    let [leader, follower, apart] = cluster.roles();
+    let has_chat = |it: &Cluster, anchor| it.disk(anchor).contains(CHAT.as_bytes());
+    stop_dialling(&cluster, apart);
+    cluster.block_dialling(leader, apart);
+    cluster.run(COMPACT_EVERY);
+    assert!(has_chat(&cluster, apart));
+    cluster.tell(leader, Action::Propose(Command::EraseKept));
+    cluster.always(3 * COMPACT_EVERY, |it| it.status(follower).serving);
+    assert!(!has_chat(&cluster, leader) && !has_chat(&cluster, follower));
+    assert!(!has_chat(&cluster, apart), "the anchor that only a follower can call keeps the text");
+}

@@ -32,7 +32,7 @@ fn write_and_go_on(cluster: &mut Cluster) {
 }
 
 /// Rolls the three voters back to images from before `work`. Returns each anchor's disk from after it.
-fn roll_back_after(cluster: &mut Cluster, work: fn(&mut Cluster)) -> Vec<DiskCopy> {
+pub(crate) fn roll_back_after(cluster: &mut Cluster, work: fn(&mut Cluster)) -> Vec<DiskCopy> {
     cluster.allow_splits();
     let copy_all = |it: &Cluster| Vec::from_iter(it.anchors().map(|any| it.disk(any).copy()));
     let images = copy_all(cluster);

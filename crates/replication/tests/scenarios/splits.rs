@@ -336,3 +336,29 @@ fn one_voter_that_was_left_out_keeps_what_restored_survivors_committed_with_it_a
     assert_eq!(cluster.stored(2).kept, ["after the order"]);
     cluster.take_restarts();
 }
+
+/// Bug 2083. The choice may be refused, or need a recovery to finish it, but some ledger must then serve.
+#[test]
+#[should_panic(expected = "neither the choice nor a recovery brings service back")]
+fn choosing_a_stopped_side_that_has_lost_a_voter_is_no_dead_end() {
+    let mut cluster = serve_apart(3, 21);
+    cluster.heal();
+    the_others_stop(&mut cluster);
+    cluster.kill(2);
+    cluster.commits_through(&[0]);
+    let chosen = cluster.operate(async |links, all| {
+        let choice = plan_choice(links, all, id(1)).await?;
+        operator::pause(links, all, &choice, ms(2_000)).await?;
+        operator::choose(links, all, &choice, ms(10_000)).await
+    });
+    cluster.run(ms(1_500));
+    let recovered = cluster.operate(async |links, all| {
+        let recovery = operator::plan_recovery(links, all).await?;
+        operator::recover(links, all, &recovery, ms(10_000)).await
+    });
+    cluster.take_restarts();
+    assert!(
+        (0..2).any(|anchor| cluster.status(anchor).serving),
+        "neither the choice nor a recovery brings service back: {chosen:?}, {recovered:?}"
+    );
+}
