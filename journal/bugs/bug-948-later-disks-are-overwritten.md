@@ -122,3 +122,6 @@ A revoked key works from the rollback until that anchor returns, since no one el
 **What is left.** Other writes in those entries are still dropped: a new key, a setting, or a reply's tokens. Repeating one that was never confirmed could undo a later change or give a second reply, so the argument above stands for them.
 
 The tests are in `repeats.rs`.
+
+A later reading refuted that argument for a new key and a setting, since the guard on revocations would serve them too. That part is open. `a_new_key_is_made_again_by_the_one_anchor_that_stored_it`,
+in the anchor's `later_disks.rs`, shows it for a key and is expected to fail. The same steps pass for a revocation.

@@ -7,6 +7,7 @@ mod copies;
 mod earlier_release;
 mod evictions;
 mod founders;
+mod later_disks;
 mod long_replies;
 mod mirroring;
 mod mixed_releases;
