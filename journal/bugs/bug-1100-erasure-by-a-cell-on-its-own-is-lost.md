@@ -30,3 +30,4 @@ It keeps that only in memory, so deleting a stray file and restarting frees an o
 
 A gateway's word is not taken. It faces the public, and an ordinary cluster has no directory that would ever end the wait, so one that was taken over could stop any cluster for good.
 What stands is images that hear no such member as they start. They hold and hear what the cluster did after a power cut on the day of the images.
+That includes a member that starts later, although its word could then be taken. `whole_images_stop_serving_once_a_member_that_knows_of_the_service_has_started` is expected to fail.

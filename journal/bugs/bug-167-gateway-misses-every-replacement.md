@@ -26,3 +26,4 @@ It does so only once it knows its cluster, since such a name may lead to another
 `a_gateway_finds_the_successor_of_all_its_anchors_by_a_name_in_its_certificate` shows that.
 
 What is left is a gateway none of whose names leads to an anchor, as when they all lead to a load balancer that passes only HTTPS. It then knows of no address at which any member listens, and no member can dial it.
+The other gateways behind that balancer could tell it, though. `a_gateway_finds_the_successor_of_all_its_anchors_through_a_load_balancer` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Cure to try.** Found a ledger at the version of the service that it is to join.
 
-**Test.** None yet.
+**Test.** `a_cell_that_is_added_in_mid_upgrade_raises_no_other_part` is expected to fail.

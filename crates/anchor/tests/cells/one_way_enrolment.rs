@@ -6,7 +6,7 @@ use protocol::CellId;
 use protocol::cells::Layout;
 use protocol::cells::operating::CellsRequest;
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::client::*;
 use crate::lost_enrolment::until_the_keys_are_sent;
@@ -116,4 +116,30 @@ fn a_page_is_confirmed_only_once_it_can_reach_every_cell_whatever_the_services_r
         confirm_as_a_cell(&mut service, save("last"));
         assert_eq!(service.run(prompts()), ["last"; 2]);
     }
+}
+
+async fn opens(stream: u128) -> bool {
+    matches!(timeout(2 * SPREAD, open(0, first_turn(stream, "Is anyone there?"))).await, Ok(Ok(_)))
+}
+
+/// Bug 1100. The third server has the layout from its second restart on.
+#[test]
+#[should_panic(expected = "the images go on serving on their own")]
+fn whole_images_stop_serving_once_a_member_that_knows_of_the_service_has_started() {
+    let mut service = Service::apart_with(|_, settings| {
+        let knows = settings.ledger.id.0 == 2 && settings.ledger.seed >= 2 * SEEDS_PER_START;
+        settings.ledger.recorded_layout = knows.then(Layout::default);
+    });
+    assert!(service.run(opens(1)));
+    service.run(async { sleep(SPREAD).await });
+    let images = [0, 1, 2].map(|id| service.disks[id].copy());
+    let mut service = service.adding_both();
+    service.cut_power(0..nodes(DIRECTORY).end);
+    service.disks.iter().zip(&images).for_each(|(disk, image)| disk.roll_back(image));
+    service.restart(nodes(0));
+    assert!(service.run(opens(2)), "the images did not start");
+
+    service.restart(2..3);
+    service.run(async { sleep(3 * SPREAD).await });
+    assert!(!service.run(opens(3)), "the images go on serving on their own");
 }

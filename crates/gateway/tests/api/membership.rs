@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use draftmesh_gateway::Settings;
+use link::{Identity, Incoming, Links, Network};
 use protocol::cluster::{Awaited, LedgerId, Membership, MembershipId};
-use protocol::serving::{FromGateway, Status, ToGateway};
+use protocol::serving::{FromGateway, Refusal, Status, ToGateway};
 use protocol::{AnchorId, ClusterId, Position};
 use tokio::time::sleep;
 
-use crate::rig::{FINISHED, Health, OWNER, Rig, settle, status, tokens};
+use crate::rig::{FINISHED, Health, OWNER, Rig, caught_up, client, settle, status, tokens};
 
 /// What `anchor` says while it serves a ledger of three voters, which has `replaced` those others.
 fn serving(anchor: usize, cluster: u64, generation: u64, replaced: &[u64]) -> ToGateway {
@@ -309,6 +311,57 @@ async fn a_gateway_finds_the_successor_of_all_its_anchors_by_a_name_in_its_certi
     serve_with(&rig, 2, &[2], 9).await;
     sleep(Duration::from_secs(60)).await;
     assert_eq!(rig.get("/health").await.status, 200);
+}
+
+/// Plays anchor 3, which serves alone. Unlike the rig's anchors, it takes several gateways at once.
+async fn play_successor(mut incoming: Incoming) {
+    loop {
+        let (mut sender, mut receiver) = incoming.next().await.1.split();
+        tokio::spawn(async move {
+            let membership = Some(Membership { id: membership(9), is_lone: true });
+            sender.send(&ToGateway::Status(Status { membership, ..status(3, true) })).await.ok();
+            sender.send(&ToGateway::Anchors([(AnchorId(3), "anchor-3".into())].into())).await.ok();
+            while let Ok(heard) = receiver.recv().await {
+                let answer = match heard {
+                    FromGateway::CatchUp { request_id } => caught_up(request_id),
+                    FromGateway::Search { request_id, .. } => {
+                        ToGateway::Searched { request_id, outcome: Err(Refusal::Unavailable) }
+                    }
+                    _ => continue,
+                };
+                sender.send(&answer).await.ok();
+            }
+        });
+    }
+}
+
+/// Bug 167. The one name in its certificate leads to a load balancer, which passes only HTTPS to another gateway.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the other gateway was not asked")]
+async fn a_gateway_finds_the_successor_of_all_its_anchors_through_a_load_balancer() {
+    let rig = Rig::with(|settings| {
+        settings.anchors.truncate(2);
+        settings.other_addresses = vec!["balancer:7400".into()];
+    })
+    .await;
+    serve_with(&rig, 0, &[0, 1], 5).await;
+    assert_eq!(rig.get("/health").await.status, 200);
+    (0..2).for_each(|anchor| rig.set_health(anchor, Health::Killed));
+
+    let links = Links::new(rig.network.clone(), Identity::unchecked());
+    tokio::spawn(play_successor(links.listen(&"anchor-3".into()).await.unwrap()));
+    let balancer = "balancer:443".to_owned();
+    let other = Settings::new(balancer.clone(), vec!["anchor-3".into()], Default::default(), 2);
+    let (network, registry) = (rig.network.clone(), &mut Default::default());
+    let never = std::future::pending();
+    tokio::spawn(draftmesh_gateway::run(other, network, Identity::unchecked(), registry, never));
+    settle().await;
+    let health = hyper::Request::get("/health").body(Vec::new().into()).unwrap();
+    let answer = client::send(rig.network.connect(&balancer).await.unwrap(), health).await;
+    assert_eq!(answer.status, 200, "the other gateway does not serve");
+
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(rig.get("/health").await.status, 200, "the other gateway was not asked");
 }
 
 /// Bug 167. Anchor 2 has replaced the others, which were switched off before the gateway heard of it.
