@@ -36,3 +36,6 @@ Nothing checked that the operator had taken that step. A revocation now lists th
 
 Revoking those tokens at once was rejected, since that would stop every terminal and protect none: by the argument above, a terminal with the old image believes the thief whatever the real anchors do.
 The test is `doctor_fails_while_a_join_token_is_older_than_a_revocation_of_certificates`.
+
+## What is still open
+Except in a pilot, a terminal could [require the word of two servers](../tests-changed-since-0.4.md). `a_wiped_terminal_whose_token_is_older_than_a_revocation_refuses_one_stolen_server` is expected to fail.

@@ -99,6 +99,22 @@ mod tests {
         assert!(reaches(anchor(&secrets).await).await);
     }
 
+    /// Bug 1330. The thief has one server of three, and the terminal reaches no other.
+    #[tokio::test]
+    #[should_panic(expected = "the terminal trusts one stolen server")]
+    async fn a_wiped_terminal_whose_token_is_older_than_a_revocation_refuses_one_stolen_server() {
+        let root = tempfile::tempdir().unwrap();
+        let secrets = Folder::at(root.path());
+        let (authority, thief) = (secrets.create(&[]).unwrap(), anchor(&secrets).await);
+        let servers = [thief.clone(), "127.0.0.2:0".into(), "127.0.0.3:0".into()];
+        secrets.set_anchors(&servers).unwrap();
+        let token = secrets.new_secret(Kind::JoinToken).unwrap();
+        let revoking = Generation { number: 1, oldest_valid: 1 };
+        secrets.install(&authority.issue(revoking).unwrap()).unwrap();
+        let reached = anchors_of(&token, Arc::new(Tcp)).unwrap().connect(&thief).await;
+        assert!(reached.is_err(), "the terminal trusts one stolen server");
+    }
+
     #[tokio::test]
     async fn a_revocation_outlives_the_peer_and_binds_only_its_own_cluster() {
         let root = tempfile::tempdir().unwrap();
