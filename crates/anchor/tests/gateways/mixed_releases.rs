@@ -197,7 +197,6 @@ fn an_accepted_loss_is_recorded_although_a_member_of_an_earlier_release_is_away(
     assert_outlasts_a_restart::<21>(accept(), is_recorded);
 }
 
-/// Bugs 1380 and 1602.
 /// That version refuses a format which no grammar enforces.
 async fn has_version_3_of_prompts(gateway: &mut Gateway, stream: u128) -> bool {
     let mut asking = opening(stream);
@@ -206,6 +205,7 @@ async fn has_version_3_of_prompts(gateway: &mut Gateway, stream: u128) -> bool {
     refusal.inspect(|it| assert!(it.contains("cannot be enforced"), "{it}")).is_some()
 }
 
+/// Bugs 1380 and 1602.
 #[test]
 fn the_version_waits_for_a_gateway_of_the_last_release_and_then_refuses_it() {
     let (mut sim, _disks) = partly_upgraded::<22>();

@@ -88,9 +88,7 @@ impl Service {
             // A key's claim has left those cells, so they have fenced it.
             Ok(_) if reading.repeatable => {}
             Ok(_) => _ = self.openings.spawn(strays.end(arrived)),
-            Err(refusal) if reading.repeatable => {
-                return Err(strays.confirm(refusal.clone()).await);
-            }
+            Err(refusal) if reading.repeatable => strays.fence(refusal).await,
             Err(_) => strays.end(arrived).await,
         }
         placed

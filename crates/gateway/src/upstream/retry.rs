@@ -34,15 +34,17 @@ impl Upstream {
     }
 
     /// The same, but leaves its record in `attempts`. A refusal that `must_be_unanimous` is returned only once every
-    /// attempt is over, and not if one of them succeeds.
+    /// attempt is over or time has run out, and not if one of them succeeds.
     pub(super) async fn ask_on_record<T: Expected>(
         &self,
         request: impl Fn(u64) -> FromGateway,
         attempts: &mut Attempts,
         must_be_unanimous: impl Fn(&Refusal) -> bool,
     ) -> Result<T, Refusal> {
-        let asking = retry(self, request, self.next_anchor(), attempts, must_be_unanimous);
-        expected(self.before_giving_up(asking).await)
+        let (first, mut refusal) = (self.next_anchor(), None);
+        let asking = retry(self, request, first, attempts, must_be_unanimous, &mut refusal);
+        let outcome = self.before_giving_up(asking).await;
+        expected(outcome.or(refusal.map(Err)))
     }
 
     /// The same, but fails at once if the cluster has been out of reach for longer than a request waits.
@@ -101,16 +103,18 @@ fn expected<T: Expected>(outcome: Option<Result<Outcome, Refusal>>) -> Result<T,
 }
 
 /// Asks the anchors in turn, from the `next`, until one gives a definite answer. `request` is given each attempt's id.
+/// A `refusal` is kept there while it waits for the other attempts.
 async fn retry(
     upstream: &Upstream,
     request: impl Fn(u64) -> FromGateway,
     mut next: usize,
     attempts: &mut Attempts,
     must_be_unanimous: impl Fn(&Refusal) -> bool,
+    refusal: &mut Option<Refusal>,
 ) -> Result<Outcome, Refusal> {
     let (asker, mut news) = mpsc::unbounded_channel();
     let (prober, mut probes) = mpsc::unbounded_channel();
-    let (began, delays, mut refusal) = (Instant::now(), &upstream.shared.delays, None);
+    let (began, delays) = (Instant::now(), &upstream.shared.delays);
     loop {
         let mut retry_at = Some(Instant::now() + RETRY_AFTER);
         if refusal.is_none()
@@ -146,7 +150,7 @@ async fn retry(
                     continue;
                 }
                 News::Lost(_) | News::Answered(Err(Refusal::Unavailable)) => {}
-                News::Answered(Err(it)) if must_be_unanimous(&it) => refusal = Some(it),
+                News::Answered(Err(it)) if must_be_unanimous(&it) => *refusal = Some(it),
                 News::Answered(outcome) => return outcome,
             }
             if let Some(refusal) = refusal.take_if(|_| attempts.are_all_over()) {

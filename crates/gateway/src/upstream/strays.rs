@@ -62,19 +62,14 @@ impl Strays {
         futures::future::join_all(self.0.into_iter().map(end)).await;
     }
 
-    /// What to tell a client that can repeat its request. Its id must stay usable, so only a cell can bar an attempt,
-    /// by fencing its claim. If one is not barred, the client is told that the outcome is unknown.
-    pub(crate) async fn confirm(self, refusal: Refusal) -> Refusal {
-        if !is_for_now(&refusal) {
-            return refusal;
-        }
+    /// Bars those of a request that its client can repeat, where that is possible. Its id must stay usable, so only a
+    /// cell can, by fencing its claim. The `refusal` stands either way, since one anchor's failure must cause no 503.
+    pub(crate) async fn fence(self, refusal: &Refusal) {
         for Stray { cluster, stream, caller, routing, .. } in self.0 {
-            let fence = cluster.act(stream, StreamAction::Fence, caller, None, routing);
-            if !has_claim(routing) || fence.await != Err(Refusal::Fenced) {
-                return Refusal::Unavailable;
+            if is_for_now(refusal) && has_claim(routing) {
+                _ = cluster.act(stream, StreamAction::Fence, caller, None, routing).await;
             }
         }
-        refusal
     }
 }
 

@@ -60,8 +60,8 @@ async fn an_id_that_will_be_sent_again_is_neither_erased_nor_cancelled() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_request_with_a_key_gets_429_only_if_every_attempt_was_refused() {
-    for (late_answer, status) in [(Some(Err(FULL)), 429), (Some(Ok(opened())), 200), (None, 503)] {
+async fn a_request_with_a_key_gets_429_only_once_no_slower_attempt_can_answer() {
+    for (late_answer, status) in [(Some(Err(FULL)), 429), (Some(Ok(opened())), 200), (None, 429)] {
         let mut rig = Rig::start().await;
         let response = rig.ask(KEY, json!({}));
         let (slow, prompt) = (rig.hear_open().await, rig.hear_open().await);
@@ -75,4 +75,24 @@ async fn a_request_with_a_key_gets_429_only_if_every_attempt_was_refused() {
         let bars = |it: &(_, _)| matches!(it.1, FromGateway::Act { .. } | FromGateway::Cancel(_));
         assert!(!rig.all_heard().await.iter().any(bars), "the key must stay usable");
     }
+}
+
+/// Bug 1757. The first anchor may have passed the request on before it failed.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "nothing has shown that it did not start")]
+async fn a_request_with_a_key_is_looked_for_or_barred_if_its_first_anchor_fails_as_it_is_refused() {
+    let mut rig = Rig::start().await;
+    let _response = rig.ask(KEY, json!({}));
+    let (slow, prompt) = (rig.hear_open().await, rig.hear_open().await);
+    rig.answer(&prompt, Err(FULL));
+    sleep(Duration::from_millis(300)).await;
+    rig.set_health(slow.anchor, Health::Killed);
+    sleep(Duration::from_secs(1)).await;
+    let settles = |it: &(_, _)| {
+        matches!(
+            it.1,
+            FromGateway::Open { .. } | FromGateway::OpenKeyed { .. } | FromGateway::Act { .. }
+        )
+    };
+    assert!(rig.all_heard().await.iter().any(settles), "nothing has shown that it did not start");
 }
