@@ -1,6 +1,6 @@
 # Independent checks of the first fixes since 0.4
 
-Three checks ran on a development build of e4a54ab5 with uncommitted changes, on a machine with about four busy threads for each core. None of their authors had written the fixes.
+Three checks ran on a development build of eca9277a with uncommitted changes, on a machine with about four busy threads for each core. None of their authors had written the fixes.
 That build lacked the guard on late repeats of a revocation, and the fixes for what these checks found. Those have only their own tests.
 
 ## The ledger and upgrades

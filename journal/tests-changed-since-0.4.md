@@ -1,4 +1,4 @@
-# A second reading of the tests and promises that changed between 57127203 and 008ae8bd
+# A second reading of the tests and promises that changed between 57127203 and f1b8b1af
 
 Someone who wrote none of the changes read every changed or deleted test, the changed sentences of the promises, and six arguments that a bug has no cure. Nothing was built or run.
 

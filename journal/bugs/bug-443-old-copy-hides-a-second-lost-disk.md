@@ -55,7 +55,7 @@ So evidence is used wherever it survives, and the argument stands where none doe
 A later reading of the known faults questioned the argument's premise. The harmless history does not have just one lost disk: it also has a partition and a restart. So the voters might wait after those three faults.
 An independent check of the ledger had meanwhile shown a revoked key working again on real processes.
 
-This was built, in commit e4479574, in the narrowest form that still caught that case. A replica that had served, and then ran for half a second with no leader, recorded that on its disk. Three voters asked for `anchors recover` if:
+This was built, in commit 491193cd, in the narrowest form that still caught that case. A replica that had served, and then ran for half a second with no leader, recorded that on its disk. Three voters asked for `anchors recover` if:
 
 - one disk was empty;
 - a second had that record;
