@@ -4,7 +4,7 @@
 //! however often they are wrong, and only the limits can stop their drafts.
 
 use model::DraftWork;
-use protocol::{OwnedStream, Privacy};
+use protocol::{LoadReport, OwnedStream, Privacy};
 
 use super::draft_passes::Spent;
 use super::*;
@@ -13,6 +13,7 @@ use crate::fixtures::{assert_near, cache, ms, owned, queued, tokens};
 use crate::peers::scene::Scene;
 use crate::stream::Timing;
 use crate::tree::Tree;
+use crate::verify::TokenCounts;
 
 /// Offers from peers, each a path and the chance of its last token. Parents come first.
 pub(super) fn offers(paths: &[(&str, f32)]) -> Tree<offers::Offer> {

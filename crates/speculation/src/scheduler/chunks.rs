@@ -1,0 +1,59 @@
+//! How much of a pass goes to prefill.
+
+use std::ops::Add;
+use std::time::Instant;
+
+use super::cost::PassShape;
+use super::{Scheduler, prefill, slack};
+use crate::constants::passes::{LONGEST_PASS, LONGEST_PREFILL};
+use crate::seconds::Seconds;
+use crate::stream::{Stream, Streams};
+
+impl Scheduler {
+    /// The streams whose prompts the next pass works on, and how many tokens of each.
+    pub(super) fn prefill_chunks<'a>(
+        &self,
+        streams: &'a Streams,
+        now: Instant,
+    ) -> Vec<(&'a Stream, usize)> {
+        let mut waiting = prefill::in_turn(streams, now);
+        let fixed = self.cost.time(PassShape::ONE_TOKEN).max(self.cost.overhead());
+        let rest_of_pass = self.usual.decoding.max(fixed);
+        // A pass that gives each stream several tokens must also do the prefill of several passes.
+        let chunk = |tokens_each: f32| {
+            prefill::chunk(
+                &waiting,
+                rest_of_pass / self.cost.prefill_token() * tokens_each.max(1.0),
+            )
+        };
+        // A stream that its peers fail gains one token all the same. So what peers add to the chunk must fit
+        // in every stream's slack.
+        let decoding = streams.values().filter(|stream| stream.is_decoding());
+        let spare =
+            decoding.map(|it| (slack::saved(&it.timing) / self.cost.prefill_token()) as usize);
+        let most = spare.min().map(|spare| chunk(self.usual.unaided_tokens_each()) + spare);
+        let tokens = chunk(self.usual.tokens_each).min(most.unwrap_or(usize::MAX));
+        // A short chunk limits pauses, but must not starve prompts. Nor should it be mostly overhead,
+        // unless a longer one would pause replies for too long.
+        let is_decoding = streams.values().any(Stream::is_decoding);
+        let room = if is_decoding { LONGEST_PASS - rest_of_pass } else { Seconds::FOREVER };
+        let longest = LONGEST_PREFILL.max(rest_of_pass).max(room.min(self.cost.overhead() * 2.0));
+        let usual = (longest / self.cost.prefill_token()).ceil() as usize;
+        let tokens = tokens.min(prefill::most_tokens(&waiting, usual));
+        let tokens = tokens.min(self.cost.largest_safe_pass()).min(self.policy.prefill_tokens);
+        self.sampling.limit_first_tokens(&mut waiting, streams, rest_of_pass);
+        prefill::share(waiting, tokens)
+    }
+
+    /// Streams that have moved here are paused until the next pass ends. This is how much drafts may
+    /// add to that pass, which is nothing if it is long already.
+    pub(super) fn time_before_moved_streams_are_late(&self, streams: &Streams) -> Seconds {
+        let moved =
+            streams.values().filter(|stream| stream.is_recovering() && stream.table().is_some());
+        let Some(tokens) = moved.map(|stream| stream.unread().len()).reduce(usize::add) else {
+            return Seconds::FOREVER;
+        };
+        let pass = self.usual.decoding + self.cost.prefill_token() * tokens as f32;
+        (LONGEST_PREFILL * 2.0 - pass).max(Seconds::ZERO)
+    }
+}
