@@ -14,6 +14,9 @@ use super::rotation::{BLOCK_GROUPS, Rounded};
 use super::{Floats, Instructions, Line};
 use crate::matrix::rotated::{BLOCK_LINES, Block};
 
+/// How many lines ahead of its arithmetic a block's only tile moves weights from the L2 cache to the L1.
+const NEAR_LINES: usize = 16;
+
 /// Adds a block's products to `outputs`, or overwrites them if it `is_first`, and adds its lines to the
 /// `checksum`. Its weights have 8 `BITS`, or 4.
 ///
@@ -28,36 +31,50 @@ pub(super) fn add_block<S: Instructions, const BITS: usize>(
     outputs: &mut [Floats],
     checksum: Option<&mut Fletcher>,
 ) {
-    let tiles = inputs.len().div_ceil(S::TILE_TOKENS);
-    let (sweep, last) = (&mut Sweep::new(block, is_first, tiles), (tiles - 1) * S::TILE_TOKENS);
-    if last > 0 {
-        let add_full_tiles = kernel::<S, BITS>(S::TILE_TOKENS, false);
-        add_full_tiles(simd, sweep, &inputs[..last], &mut outputs[..last], None);
+    let (tokens, verifies) = (inputs.len(), checksum.is_some());
+    if tokens <= S::TILE_TOKENS {
+        let add_tile = kernel::<S, BITS, true>(tokens, verifies);
+        return add_tile(simd, &mut Sweep::new(block, is_first, 1), inputs, outputs, checksum);
     }
-    let add_last_tile = kernel::<S, BITS>(inputs.len() - last, checksum.is_some());
+    let tiles = tokens.div_ceil(S::TILE_TOKENS);
+    let (sweep, each) = (&mut Sweep::new(block, is_first, tiles), tokens.div_ceil(tiles));
+    let last = (tiles - 1) * each;
+    let add_first_tiles = kernel::<S, BITS, false>(each, false);
+    add_first_tiles(simd, sweep, &inputs[..last], &mut outputs[..last], None);
+    let add_last_tile = kernel::<S, BITS, false>(tokens - last, verifies);
     add_last_tile(simd, sweep, &inputs[last..], &mut outputs[last..], checksum);
 }
 
 type Kernel<S> = fn(S, &mut Sweep, &[Rounded], &mut [Floats], Option<&mut Fletcher>);
 
 /// [`add_tiles`], compiled for tiles of this many tokens.
-fn kernel<S: Instructions, const BITS: usize>(tokens: usize, verifies: bool) -> Kernel<S> {
+fn kernel<S: Instructions, const BITS: usize, const IS_ALONE: bool>(
+    tokens: usize,
+    verifies: bool,
+) -> Kernel<S> {
     macro_rules! by_tokens {
         ($($tokens:literal)*) => {
             match tokens {
                 $($tokens if const { $tokens <= S::TILE_TOKENS } => match verifies {
-                    true => add_tiles::<S, BITS, $tokens, true>,
-                    false => add_tiles::<S, BITS, $tokens, false>,
+                    true => add_tiles::<S, BITS, $tokens, IS_ALONE, true>,
+                    false => add_tiles::<S, BITS, $tokens, IS_ALONE, false>,
                 },)*
                 _ => unreachable!(),
             }
         };
     }
-    by_tokens!(1 2 3 4 5 6 7 8)
+    by_tokens!(1 2 3 4 5 6 7 8 9 10 11 12)
 }
 
-/// Adds a block's products to `outputs`, which are a whole number of tiles.
-fn add_tiles<S: Instructions, const BITS: usize, const TOKENS: usize, const VERIFIES: bool>(
+/// Adds a block's products to `outputs`, which are a whole number of tiles. A tile `IS_ALONE` if the block has
+/// no other.
+fn add_tiles<
+    S: Instructions,
+    const BITS: usize,
+    const TOKENS: usize,
+    const IS_ALONE: bool,
+    const VERIFIES: bool,
+>(
     simd: S,
     shared: &mut Sweep,
     inputs: &[Rounded],
@@ -69,21 +86,32 @@ fn add_tiles<S: Instructions, const BITS: usize, const TOKENS: usize, const VERI
         let (mut sweep, checksum) = (*shared, checksum.filter(|_| VERIFIES));
         let mut running = checksum.as_deref().copied().unwrap_or_default().load(simd);
         for line in sweep.block.header {
+            if IS_ALONE {
+                sweep.prefetch_beyond(simd, line);
+            }
             running.add(line.words(simd));
         }
         let outputs = outputs.as_chunks_mut::<TOKENS>().0;
         for (inputs, outputs) in inputs.as_chunks::<TOKENS>().0.iter().zip(outputs) {
             let mut dots = [sweep.offsets(simd); TOKENS];
-            for (group, words) in (0..BLOCK_GROUPS).zip(sweep.block.groups::<BITS>()) {
-                sweep.prefetch(simd);
-                if TOKENS == BLOCK_GROUPS {
-                    // Another core may have the inputs. Each group fetches a token's, two tiles ahead.
-                    let ahead = inputs.as_ptr().wrapping_add(2 * TOKENS + group).cast::<Line>();
-                    for line in 0..size_of::<Rounded>() / size_of::<Line>() {
-                        simd.prefetch_near(ahead.wrapping_add(line));
-                    }
+            // Another core may have the inputs. After a block's last tile come those of the next block.
+            let tiles_ahead = if IS_ALONE { 1 } else { 2 };
+            let mut ahead = inputs.as_ptr().wrapping_add(tiles_ahead * TOKENS).cast::<Line>();
+            for (group, words) in sweep.block.groups::<BITS>().iter().enumerate() {
+                // If the compiler knew the loop's length, it would unroll it and run out of registers.
+                let group = group % BLOCK_GROUPS;
+                if !IS_ALONE {
+                    sweep.prefetch(simd);
+                }
+                for _ in 0..size_of_val(inputs).div_ceil(BLOCK_GROUPS * size_of::<Line>()) {
+                    simd.prefetch_near(ahead);
+                    ahead = ahead.wrapping_add(1);
                 }
                 for (word, [low, high]) in words.iter().enumerate() {
+                    if IS_ALONE {
+                        sweep.prefetch_beyond(simd, low);
+                        sweep.prefetch_beyond(simd, high);
+                    }
                     let (low, high) = (low.words(simd), high.words(simd));
                     if VERIFIES {
                         running.add(low);
@@ -108,7 +136,7 @@ fn add_tiles<S: Instructions, const BITS: usize, const TOKENS: usize, const VERI
                 sweep.add_scaled(dots[token], &inputs[token], &mut outputs[token]);
             }
         }
-        *shared = sweep;
+        shared.next_prefetch = sweep.next_prefetch;
         if let Some(checksum) = checksum {
             checksum.store(running);
         }
@@ -116,6 +144,9 @@ fn add_tiles<S: Instructions, const BITS: usize, const TOKENS: usize, const VERI
 }
 
 /// One block's turn with all the tokens.
+///
+/// Weights come from memory into the L2 cache, and only later from there into the L1. The L1 cache can wait for
+/// few lines at a time, so fetching straight into it stalls the arithmetic (journal/streaming-weights.md).
 #[derive(Clone, Copy)]
 pub(super) struct Sweep<'a> {
     pub(super) block: Block<'a>,
@@ -125,13 +156,11 @@ pub(super) struct Sweep<'a> {
     next_prefetch: *const Line,
     prefetch_end: *const Line,
     lines_per_prefetch: usize,
-    /// How far [`Self::prefetch_lines`] moves on for each line.
-    #[cfg(target_arch = "x86_64")]
+    /// How far the prefetches move on for each line that a tile reads.
     bytes_per_line: usize,
 }
 
 impl<'a> Sweep<'a> {
-    /// Each of the `tiles` is to call [`Self::prefetch`] once for each group.
     #[inline(always)]
     pub(super) fn new(block: Block<'a>, is_first: bool, tiles: usize) -> Self {
         // The distance is that of a block of 8 bits, however many lines this one has.
@@ -142,22 +171,32 @@ impl<'a> Sweep<'a> {
             next_prefetch,
             prefetch_end: next_prefetch.wrapping_add(block.stored.len()),
             lines_per_prefetch: block.stored.len().div_ceil(BLOCK_GROUPS * tiles),
-            #[cfg(target_arch = "x86_64")]
             bytes_per_line: size_of_val(block.stored).div_ceil(block.lines.len() * tiles),
         }
     }
 
+    /// Each tile is to call this once for each group.
     #[inline(always)]
     pub(super) fn prefetch<S: Instructions>(&mut self, simd: S) {
         let end = self.next_prefetch.wrapping_add(self.lines_per_prefetch).min(self.prefetch_end);
         while self.next_prefetch < end {
+            simd.prefetch(self.next_prefetch.wrapping_add(BLOCK_LINES));
             simd.prefetch_near(self.next_prefetch);
             self.next_prefetch = self.next_prefetch.wrapping_add(1);
         }
     }
 
-    /// Serves in place of that, if each tile calls it for as many `lines` as the block has. With several tiles it
-    /// prefetches lines more than once. AVX2 still gains by having no loop, and AVX-512 loses.
+    /// Serves in place of that, if the block's only tile calls it with each `line` that it reads. Such a tile
+    /// waits for memory, which it keeps busiest by asking at an even pace.
+    #[inline(always)]
+    fn prefetch_beyond<S: Instructions>(&mut self, simd: S, line: &Line) {
+        simd.prefetch(self.next_prefetch);
+        simd.prefetch_near(std::ptr::from_ref(line).wrapping_add(NEAR_LINES));
+        self.next_prefetch = self.next_prefetch.wrapping_byte_add(self.bytes_per_line);
+    }
+
+    /// Serves in place of both for AVX2, if each tile calls it for as many `lines` as the block has. With several
+    /// tiles it prefetches lines more than once, but it needs no loop.
     #[cfg(target_arch = "x86_64")]
     #[inline(always)]
     pub(super) fn prefetch_lines<S: Instructions>(&mut self, simd: S, lines: usize) {
