@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::counters::{Audit, Usage};
 use super::failover::Failover;
 use super::peers::{Lateness, PeerSample};
-use super::statistics::{Percentiles, Sample, ratio};
+use super::statistics::{Percentiles, Sample, milliseconds, ratio};
 use super::timeline::Timeline;
 use crate::client::Exchange;
 use crate::load::{OPEN_WARM_UP_S, Traffic};
@@ -25,6 +25,9 @@ pub(super) struct Results {
     pub(super) others: Option<Latencies>,
     /// In `pilot` and `cells`, the TPOT of each measured stream, by the number of its request.
     pub(super) tpot_by_request_ms: BTreeMap<u64, f64>,
+    /// Each measured stream that finished, so that the slowest can be compared with the others.
+    #[serde(default)]
+    pub(super) streams: Vec<StreamSummary>,
     /// What the cost formula says that time per token would be with no drafts.
     pub(super) predicted_ms: Option<f64>,
     /// Measured requests that missed goodput's SLO.
@@ -99,6 +102,31 @@ impl Results {
     pub(super) fn goodput(&self) -> Option<f64> {
         let passed = self.search.iter().filter(|attempt| attempt.passed);
         (!self.search.is_empty()).then(|| passed.fold(0.0, |best, one| one.per_second.max(best)))
+    }
+}
+
+/// One stream, as its client saw it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct StreamSummary {
+    anchor: Option<u32>,
+    prompt_tokens: usize,
+    reply_tokens: usize,
+    /// How many passes gave it tokens after the first, judged by the pauses between its tokens.
+    passes: usize,
+    tpot_ms: f64,
+}
+
+impl StreamSummary {
+    /// `None` if the stream has no TPOT. No pass takes less than `pass_ms`.
+    pub(super) fn of(exchange: &Exchange, pass_ms: f64) -> Option<Self> {
+        let pauses = exchange.arrivals.windows(2).map(|pair| milliseconds(pair[1] - pair[0]));
+        Some(Self {
+            anchor: exchange.anchor,
+            prompt_tokens: exchange.request.prompt_tokens,
+            reply_tokens: exchange.tokens.len(),
+            passes: pauses.filter(|&pause| pause > pass_ms / 2.0).count(),
+            tpot_ms: milliseconds(exchange.tpot().filter(|_| exchange.is_finished())?),
+        })
     }
 }
 

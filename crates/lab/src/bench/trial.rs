@@ -19,7 +19,7 @@ use super::options::Arm;
 use super::peers::PeerSample;
 use super::point::Point;
 use super::progress::Progress;
-use super::results::{Latencies, Results, measured_chats};
+use super::results::{Latencies, Results, StreamSummary, measured_chats};
 use super::run::{POLL, Run, is_too_fast};
 use super::scenario::Scenario;
 use super::statistics::{Percentiles, Sample, milliseconds, ratio};
@@ -171,6 +171,9 @@ impl Trial<'_> {
                         && each.is_finished()
                 })
                 .filter_map(|each| Some((each.request.number, milliseconds(each.tpot()?))))
+                .collect(),
+            streams: measured()
+                .filter_map(|each| StreamSummary::of(each, self.point.cost.pass_ms))
                 .collect(),
             predicted_ms: self.point.steady_clients().map(|n| totals.tpot_ms(&self.point.cost, n)),
             callers: BTreeSet::from_iter(exchanges.iter().map(|each| each.request.caller)).len(),
