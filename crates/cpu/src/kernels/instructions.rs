@@ -164,7 +164,7 @@ mod x86 {
 
     impl Instructions for Avx512 {
         const IS_WIDE: bool = true;
-        const TILE_TOKENS: usize = 12;
+        const TILE_TOKENS: usize = 8;
         const TILE_QUERIES: usize = 6;
 
         fn name(self) -> &'static str {

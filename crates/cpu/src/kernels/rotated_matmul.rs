@@ -6,7 +6,7 @@
 //! in registers for a whole block, so nearly every instruction is a dot product.
 
 use fearless_simd::prelude::*;
-use fearless_simd::{f32x16, i32x16};
+use fearless_simd::{f32x16, i32x16, u64x8};
 
 use super::checksum::Fletcher;
 use super::codebook::{self, levels};
@@ -14,11 +14,74 @@ use super::rotation::{BLOCK_GROUPS, Rounded};
 use super::{Floats, Instructions, Line};
 use crate::matrix::rotated::{BLOCK_LINES, Block};
 
-/// How many lines ahead of its arithmetic a block's only tile moves weights from the L2 cache to the L1.
+/// The most tokens whose sums fit in AVX-512's registers. With several tiles, smaller ones are a little faster.
+#[cfg(target_arch = "x86_64")]
+pub(super) const LONE_TOKENS: usize = 12;
+/// How many lines ahead of its arithmetic a lone tile moves weights from the L2 cache to the L1.
 const NEAR_LINES: usize = 16;
 
+/// The instance of `$kernel` for this many tokens, which are at most `$most`, and for whether it verifies.
+macro_rules! instance {
+    ($kernel:ident, $most:expr, $tokens:expr, $verifies:expr) => {
+        instance!($kernel, $most, $tokens, $verifies, 1 2 3 4 5 6 7 8 9 10 11 12)
+    };
+    ($kernel:ident, $most:expr, $tokens:expr, $verifies:expr, $($count:literal)*) => {
+        match $tokens {
+            $($count if const { $count <= $most } => match $verifies {
+                true => $kernel::<S, BITS, $count, true>,
+                false => $kernel::<S, BITS, $count, false>,
+            },)*
+            _ => unreachable!(),
+        }
+    };
+}
+
+/// Does what [`multiply_rotated`](super::rotated_product::multiply_rotated) does, for at most
+/// [`LONE_TOKENS`]. The weights have 8 `BITS`, or 4.
+///
+/// So few tokens wait for memory, and most of a mixture's experts have no more. Memory is busiest when it is
+/// asked for one line at a time, at an even pace, so nothing comes between the blocks.
+#[cfg(target_arch = "x86_64")]
+pub(super) fn multiply_lone_tile<S: Instructions, const BITS: usize>(
+    simd: S,
+    strip: &[Line],
+    inputs: &[Rounded],
+    outputs: &mut [Floats],
+    verifies: bool,
+) -> Option<u64> {
+    instance!(stream_strip, LONE_TOKENS, outputs.len(), verifies)(simd, strip, inputs, outputs)
+}
+
+#[cfg(target_arch = "x86_64")]
+fn stream_strip<S: Instructions, const BITS: usize, const TOKENS: usize, const VERIFIES: bool>(
+    simd: S,
+    strip: &[Line],
+    inputs: &[Rounded],
+    outputs: &mut [Floats],
+) -> Option<u64> {
+    vectorize!(simd, {
+        let (mut checksum, mut sums) = (Fletcher::default(), [Floats::default(); TOKENS]);
+        let mut running = checksum.load(simd);
+        let blocks = strip.chunks(crate::matrix::rotated::strip_lines(BITS, BLOCK_GROUPS));
+        for (lines, inputs) in blocks.zip(inputs.as_chunks().0) {
+            let sweep = &mut Sweep::new(Block::new(lines, lines), false, 1);
+            sweep.add_tile::<S, BITS, TOKENS, true, VERIFIES>(
+                simd,
+                inputs,
+                &mut sums,
+                &mut running,
+            );
+        }
+        for (output, sums) in outputs.iter_mut().zip(sums) {
+            output.store(sums.load(simd));
+        }
+        checksum.store(running);
+        VERIFIES.then(|| checksum.finish())
+    })
+}
+
 /// Adds a block's products to `outputs`, or overwrites them if it `is_first`, and adds its lines to the
-/// `checksum`. Its weights have 8 `BITS`, or 4.
+/// `checksum`.
 ///
 /// The block stays in the L1 cache while the tiles of tokens take their turns. Each tile prefetches its
 /// share of the next block, so a pass takes the greater of its memory time and its arithmetic time.
@@ -31,50 +94,20 @@ pub(super) fn add_block<S: Instructions, const BITS: usize>(
     outputs: &mut [Floats],
     checksum: Option<&mut Fletcher>,
 ) {
-    let (tokens, verifies) = (inputs.len(), checksum.is_some());
-    if tokens <= S::TILE_TOKENS {
-        let add_tile = kernel::<S, BITS, true>(tokens, verifies);
-        return add_tile(simd, &mut Sweep::new(block, is_first, 1), inputs, outputs, checksum);
-    }
-    let tiles = tokens.div_ceil(S::TILE_TOKENS);
-    let (sweep, each) = (&mut Sweep::new(block, is_first, tiles), tokens.div_ceil(tiles));
+    let tiles = inputs.len().div_ceil(S::TILE_TOKENS);
+    let (sweep, each) = (&mut Sweep::new(block, is_first, tiles), inputs.len().div_ceil(tiles));
     let last = (tiles - 1) * each;
-    let add_first_tiles = kernel::<S, BITS, false>(each, false);
-    add_first_tiles(simd, sweep, &inputs[..last], &mut outputs[..last], None);
-    let add_last_tile = kernel::<S, BITS, false>(tokens - last, verifies);
+    if last > 0 {
+        let add_first_tiles = instance!(add_tiles, S::TILE_TOKENS, each, false);
+        add_first_tiles(simd, sweep, &inputs[..last], &mut outputs[..last], None);
+    }
+    let add_last_tile =
+        instance!(add_tiles, S::TILE_TOKENS, inputs.len() - last, checksum.is_some());
     add_last_tile(simd, sweep, &inputs[last..], &mut outputs[last..], checksum);
 }
 
-type Kernel<S> = fn(S, &mut Sweep, &[Rounded], &mut [Floats], Option<&mut Fletcher>);
-
-/// [`add_tiles`], compiled for tiles of this many tokens.
-fn kernel<S: Instructions, const BITS: usize, const IS_ALONE: bool>(
-    tokens: usize,
-    verifies: bool,
-) -> Kernel<S> {
-    macro_rules! by_tokens {
-        ($($tokens:literal)*) => {
-            match tokens {
-                $($tokens if const { $tokens <= S::TILE_TOKENS } => match verifies {
-                    true => add_tiles::<S, BITS, $tokens, IS_ALONE, true>,
-                    false => add_tiles::<S, BITS, $tokens, IS_ALONE, false>,
-                },)*
-                _ => unreachable!(),
-            }
-        };
-    }
-    by_tokens!(1 2 3 4 5 6 7 8 9 10 11 12)
-}
-
-/// Adds a block's products to `outputs`, which are a whole number of tiles. A tile `IS_ALONE` if the block has
-/// no other.
-fn add_tiles<
-    S: Instructions,
-    const BITS: usize,
-    const TOKENS: usize,
-    const IS_ALONE: bool,
-    const VERIFIES: bool,
->(
+/// Adds a block's products to `outputs`, which are a whole number of tiles.
+fn add_tiles<S: Instructions, const BITS: usize, const TOKENS: usize, const VERIFIES: bool>(
     simd: S,
     shared: &mut Sweep,
     inputs: &[Rounded],
@@ -85,62 +118,31 @@ fn add_tiles<
         // The compiler keeps these copies in registers.
         let (mut sweep, checksum) = (*shared, checksum.filter(|_| VERIFIES));
         let mut running = checksum.as_deref().copied().unwrap_or_default().load(simd);
-        for line in sweep.block.header {
-            if IS_ALONE {
-                sweep.prefetch_beyond(simd, line);
-            }
-            running.add(line.words(simd));
-        }
-        let outputs = outputs.as_chunks_mut::<TOKENS>().0;
-        for (inputs, outputs) in inputs.as_chunks::<TOKENS>().0.iter().zip(outputs) {
-            let mut dots = [sweep.offsets(simd); TOKENS];
-            // Another core may have the inputs. After a block's last tile come those of the next block.
-            let tiles_ahead = if IS_ALONE { 1 } else { 2 };
-            let mut ahead = inputs.as_ptr().wrapping_add(tiles_ahead * TOKENS).cast::<Line>();
-            for (group, words) in sweep.block.groups::<BITS>().iter().enumerate() {
-                // If the compiler knew the loop's length, it would unroll it and run out of registers.
-                let group = group % BLOCK_GROUPS;
-                if !IS_ALONE {
-                    sweep.prefetch(simd);
-                }
-                for _ in 0..size_of_val(inputs).div_ceil(BLOCK_GROUPS * size_of::<Line>()) {
-                    simd.prefetch_near(ahead);
-                    ahead = ahead.wrapping_add(1);
-                }
-                for (word, [low, high]) in words.iter().enumerate() {
-                    if IS_ALONE {
-                        sweep.prefetch_beyond(simd, low);
-                        sweep.prefetch_beyond(simd, high);
-                    }
-                    let (low, high) = (low.words(simd), high.words(simd));
-                    if VERIFIES {
-                        running.add(low);
-                        running.add(high);
-                    }
-                    for quad in 0..8 / BITS {
-                        let (low, high) = match BITS {
-                            codebook::BITS => (levels(simd, low, quad), levels(simd, high, quad)),
-                            _ => (low, high),
-                        };
-                        for (dots, input) in dots.iter_mut().zip(inputs) {
-                            let input = input.quads[group][word * 8 / BITS + quad];
-                            *dots = [
-                                simd.add_quad(dots[0], input, low),
-                                simd.add_quad(dots[1], input, high),
-                            ];
-                        }
-                    }
-                }
-            }
-            for token in 0..TOKENS {
-                sweep.add_scaled(dots[token], &inputs[token], &mut outputs[token]);
-            }
+        for (inputs, outputs) in inputs.as_chunks().0.iter().zip(outputs.as_chunks_mut().0) {
+            sweep.add_tile::<S, BITS, TOKENS, false, VERIFIES>(simd, inputs, outputs, &mut running);
         }
         shared.next_prefetch = sweep.next_prefetch;
         if let Some(checksum) = checksum {
             checksum.store(running);
         }
     });
+}
+
+/// Loads a line of weights. A lone tile prefetches one line for each that it loads.
+#[inline(always)]
+fn read<S: Instructions, const IS_LONE: bool, const VERIFIES: bool>(
+    simd: S,
+    line: &Line,
+    checksum: &mut Fletcher<u64x8<S>>,
+) -> i32x16<S> {
+    if IS_LONE {
+        simd.prefetch(std::ptr::from_ref(line).wrapping_add(BLOCK_LINES));
+        simd.prefetch_near(std::ptr::from_ref(line).wrapping_add(NEAR_LINES));
+    }
+    if VERIFIES {
+        checksum.add(line.words(simd));
+    }
+    line.words(simd)
 }
 
 /// One block's turn with all the tokens.
@@ -156,7 +158,8 @@ pub(super) struct Sweep<'a> {
     next_prefetch: *const Line,
     prefetch_end: *const Line,
     lines_per_prefetch: usize,
-    /// How far the prefetches move on for each line that a tile reads.
+    /// How far [`Self::prefetch_lines`] moves on for each line.
+    #[cfg(target_arch = "x86_64")]
     bytes_per_line: usize,
 }
 
@@ -171,7 +174,63 @@ impl<'a> Sweep<'a> {
             next_prefetch,
             prefetch_end: next_prefetch.wrapping_add(block.stored.len()),
             lines_per_prefetch: block.stored.len().div_ceil(BLOCK_GROUPS * tiles),
+            #[cfg(target_arch = "x86_64")]
             bytes_per_line: size_of_val(block.stored).div_ceil(block.lines.len() * tiles),
+        }
+    }
+
+    /// Adds the block's products with one tile to its `outputs`. The tile `IS_LONE` if the block has no other.
+    #[inline(always)]
+    fn add_tile<
+        S: Instructions,
+        const BITS: usize,
+        const TOKENS: usize,
+        const IS_LONE: bool,
+        const VERIFIES: bool,
+    >(
+        &mut self,
+        simd: S,
+        inputs: &[Rounded; TOKENS],
+        outputs: &mut [Floats; TOKENS],
+        checksum: &mut Fletcher<u64x8<S>>,
+    ) {
+        for line in self.block.header {
+            read::<S, IS_LONE, VERIFIES>(simd, line, checksum);
+        }
+        // Another core may have the inputs. After a block's last tile come those of the next block.
+        let tiles_ahead = if IS_LONE { 1 } else { 2 };
+        let mut ahead = std::ptr::from_ref(inputs).wrapping_add(tiles_ahead).cast::<Line>();
+        let mut dots = [self.offsets(simd); TOKENS];
+        for (group, words) in self.block.groups::<BITS>().iter().enumerate() {
+            // If the compiler knew the loop's length, it would unroll it and run out of registers.
+            let group = group % BLOCK_GROUPS;
+            if !IS_LONE {
+                self.prefetch(simd);
+            }
+            for _ in 0..size_of_val(inputs).div_ceil(BLOCK_GROUPS * size_of::<Line>()) {
+                simd.prefetch_near(ahead);
+                ahead = ahead.wrapping_add(1);
+            }
+            for (word, [low, high]) in words.iter().enumerate() {
+                let low = read::<S, IS_LONE, VERIFIES>(simd, low, checksum);
+                let high = read::<S, IS_LONE, VERIFIES>(simd, high, checksum);
+                for quad in 0..8 / BITS {
+                    let (low, high) = match BITS {
+                        codebook::BITS => (levels(simd, low, quad), levels(simd, high, quad)),
+                        _ => (low, high),
+                    };
+                    for (dots, input) in dots.iter_mut().zip(inputs) {
+                        let input = input.quads[group][word * 8 / BITS + quad];
+                        *dots = [
+                            simd.add_quad(dots[0], input, low),
+                            simd.add_quad(dots[1], input, high),
+                        ];
+                    }
+                }
+            }
+        }
+        for token in 0..TOKENS {
+            self.add_scaled(dots[token], &inputs[token], &mut outputs[token]);
         }
     }
 
@@ -186,16 +245,7 @@ impl<'a> Sweep<'a> {
         }
     }
 
-    /// Serves in place of that, if the block's only tile calls it with each `line` that it reads. Such a tile
-    /// waits for memory, which it keeps busiest by asking at an even pace.
-    #[inline(always)]
-    fn prefetch_beyond<S: Instructions>(&mut self, simd: S, line: &Line) {
-        simd.prefetch(self.next_prefetch);
-        simd.prefetch_near(std::ptr::from_ref(line).wrapping_add(NEAR_LINES));
-        self.next_prefetch = self.next_prefetch.wrapping_byte_add(self.bytes_per_line);
-    }
-
-    /// Serves in place of both for AVX2, if each tile calls it for as many `lines` as the block has. With several
+    /// Serves in place of that for AVX2, if each tile calls it for as many `lines` as the block has. With several
     /// tiles it prefetches lines more than once, but it needs no loop.
     #[cfg(target_arch = "x86_64")]
     #[inline(always)]

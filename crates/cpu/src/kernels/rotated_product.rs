@@ -29,7 +29,22 @@ pub(crate) fn multiply_rotated(
     outputs: &mut [Floats],
     verifies: bool,
 ) -> Option<u64> {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(simd) = for_lone_tile(set, outputs.len()) {
+        return rotated_matmul::multiply_lone_tile::<_, BITS>(
+            simd, strip, inputs, outputs, verifies,
+        );
+    }
     with_kernel(set, |add_block| add_blocks(add_block, BITS, strip, inputs, outputs, verifies))
+}
+
+/// The instructions of `set`, if they are AVX-512 and can hold this many tokens in one tile.
+#[cfg(target_arch = "x86_64")]
+fn for_lone_tile(set: InstructionSet, tokens: usize) -> Option<fearless_simd::Avx512> {
+    match set.0 {
+        super::Level::Avx512(simd) if tokens <= rotated_matmul::LONE_TOKENS => Some(simd),
+        _ => None,
+    }
 }
 
 pub(super) fn add_blocks(
@@ -58,6 +73,11 @@ pub(crate) fn multiply_four_bits(
     verifies: bool,
 ) -> Option<u64> {
     let tokens = outputs.len();
+    #[cfg(target_arch = "x86_64")]
+    if let Some(simd) = for_lone_tile(set, tokens) {
+        let multiply = rotated_matmul::multiply_lone_tile::<_, { codebook::BITS }>;
+        return multiply(simd, strip, inputs, outputs, verifies);
+    }
     let mut run = |add_block: AddBlock| {
         add_blocks(add_block, codebook::BITS, strip, inputs, outputs, verifies)
     };
