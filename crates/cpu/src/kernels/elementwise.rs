@@ -104,16 +104,17 @@ fn multiply_tile<S: Instructions, const TOKENS: usize>(
     inputs: &[f32],
     products: &mut [Floats],
 ) {
-    /// How many columns ahead of the arithmetic they are fetched.
-    const AHEAD: usize = 32;
+    /// How many lines ahead of the arithmetic the columns are fetched into the L2 cache, and into the L1.
+    const AHEAD: [usize; 2] = [144, 16];
     vectorize!(simd, {
         let inputs: [&[f32]; TOKENS] =
             std::array::from_fn(|token| &inputs[token * columns.len()..][..columns.len()]);
         let mut sums = [[f32x16::splat(simd, 0.0); 2]; TOKENS];
         for (index, column) in columns.iter().enumerate() {
-            let ahead = std::ptr::from_ref(column).wrapping_add(AHEAD).cast();
-            simd.prefetch_near(ahead);
-            simd.prefetch_near(ahead.wrapping_add(1));
+            for line in bytemuck::cast_ref::<_, [super::Line; 2]>(column) {
+                simd.prefetch(std::ptr::from_ref(line).wrapping_add(AHEAD[0]));
+                simd.prefetch_near(std::ptr::from_ref(line).wrapping_add(AHEAD[1]));
+            }
             let [low, high] = column.load(simd);
             for token in 0..TOKENS {
                 let (value, [first, second]) = (inputs[token][index], sums[token]);

@@ -14,7 +14,7 @@ use super::inputs::{Inputs, Rounding};
 use super::mixture::{Expert, Mixture};
 use super::router::Routing;
 use crate::Backend;
-use crate::kernels::{Floats, elementwise, even_ranges};
+use crate::kernels::{Floats, elementwise, even_ranges, prefetch};
 
 /// A step has about this many jobs for each thread, so that the threads end together.
 const JOBS_PER_THREAD: usize = 32;
@@ -106,12 +106,19 @@ impl Mixture {
         token: usize,
         row: &mut [Floats],
     ) {
-        let ExpertOutputs { routing, rows, products, .. } = outputs;
-        for index in token * self.active..(token + 1) * self.active {
-            let choice = routing.choices[index];
-            let own = &rows.of_experts[choice.expert];
-            let cells = &grid(products, row.len(), own)[rows.of_choices[index] - own.start..];
-            let terms = cells.iter().step_by(own.len());
+        let ExpertOutputs { routing: Routing { choices, .. }, rows, products, .. } = outputs;
+        let groups = row.len();
+        let cells = |index: usize| {
+            let own = &rows.of_experts[choices[index].expert];
+            let first = rows.of_choices[index] - own.start;
+            grid(products, groups, own)[first..].iter().step_by(own.len())
+        };
+        for (index, choice) in
+            choices.iter().enumerate().skip(token * self.active).take(self.active)
+        {
+            // Other cores wrote the cells, which lie far apart. This thread usually has the next token too.
+            let mut upcoming = cells((index + 1).min(choices.len() - 1));
+            let terms = cells(index).inspect(|_| upcoming.next().into_iter().for_each(prefetch));
             elementwise::add_weighted(backend.instructions, terms, choice.weight, row);
         }
     }
