@@ -6,6 +6,7 @@
 
 mod half;
 mod int8;
+mod int8_exp;
 mod int8_page;
 mod sweep;
 

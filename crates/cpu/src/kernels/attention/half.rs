@@ -112,22 +112,24 @@ impl<S: Instructions> Kernel<S> for Half<'_> {
     }
 
     #[inline(always)]
-    fn weigh(&mut self, simd: S, query: usize, _: usize, scores: &mut [Floats]) {
-        let mut highest = highest(simd, scores);
-        if let Some(&sink) = self.sinks.get(query) {
-            highest = highest.max(sink);
-            self.totals[query] = libm::expf(sink - highest);
-        }
-        for page in scores {
-            let mut halves = page.load(simd);
-            for half in &mut halves {
-                let below = *half - highest;
-                // `exp` would turn a NaN into a number. Adding zero times the score keeps the NaN,
-                // and changes no other result.
-                let weight = below.mul_add_precise(0.0, exp(below));
-                *half = below.simd_lt(-EXP_LIMIT).select(f32x16::splat(simd, 0.0), weight);
+    fn weigh(&mut self, simd: S, first_query: usize, _: usize, scores: &mut [&mut [Floats]]) {
+        for (query, scores) in (first_query..).zip(scores) {
+            let mut highest = highest(simd, scores).reduce_max();
+            if let Some(&sink) = self.sinks.get(query) {
+                highest = highest.max(sink);
+                self.totals[query] = libm::expf(sink - highest);
             }
-            page.store(halves);
+            for page in &mut **scores {
+                let mut halves = page.load(simd);
+                for half in &mut halves {
+                    let below = *half - highest;
+                    // `exp` would turn a NaN into a number. Adding zero times the score keeps the NaN,
+                    // and changes no other result.
+                    let weight = below.mul_add_precise(0.0, exp(below));
+                    *half = below.simd_lt(-EXP_LIMIT).select(f32x16::splat(simd, 0.0), weight);
+                }
+                page.store(halves);
+            }
         }
     }
 

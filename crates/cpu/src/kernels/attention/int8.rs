@@ -7,14 +7,13 @@
 use std::f32::consts::LOG2_E;
 use std::hint::black_box;
 
-use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
+use bytemuck::{Pod, Zeroable, cast_mut, cast_slice, cast_slice_mut};
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i16x32, i32x16};
 
-use super::int8_page::{
-    ROUNDER, Rounding, SCALE_LINES, SQUARE_LINES, Square, magnitude_bits, parts,
-};
-use super::sweep::{Kernel, Tile, highest, sweep};
+use super::int8_exp::{Tally, exponentiate, power_of_two};
+use super::int8_page::{Rounding, SCALE_LINES, SQUARE_LINES, Square, parts};
+use super::sweep::{Kernel, Tile, WEIGHED, highest, sweep};
 use super::{Job, Spans, span_cells};
 use crate::kernels::rotation::{hadamard, hadamard_points};
 use crate::kernels::{Floats, GROUP, Instructions, Line, eight_steps};
@@ -26,13 +25,11 @@ pub(super) const SPAN_TOKENS: usize = 256;
 /// The largest magnitude in a rounded query. A dot product fits in 32 bits for 2,048 dimensions.
 const QUERY_LIMIT: f32 = 8191.0;
 const WEIGHT_LIMIT: f32 = i16::MAX as f32;
-/// A weight of one, in the units in which a span's weights are added up.
-const UNIT_WEIGHT: f32 = (1 << 22) as f32;
-/// Two to any lower power counts as zero, since products would turn subnormal and slow.
-const LEAST_POWER: f32 = -40.0;
 
 /// Thirty-two numbers of 16 bits, as [`Rounding::pairs`] packs them.
-type Pairs = [i32; 16];
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Pairs([i32; 16]);
 
 /// One query's softmax over the spans so far. Scores are exponents of two.
 #[derive(Clone, Copy)]
@@ -89,9 +86,8 @@ pub(super) fn attend<S: Instructions>(
 ) {
     let (count, groups) = (job.queries(), heads.len() / job.queries());
     let points = hadamard_points(groups) as f32;
-    buffers.queries.resize(heads.len(), [0; 16]);
+    buffers.queries.resize(heads.len(), Pairs::default());
     buffers.softmaxes.clear();
-    buffers.span.clear();
     buffers.span.resize(count * span_cells(groups), Floats::default());
     for (query, head) in heads.chunks_exact_mut(groups).enumerate() {
         hadamard(simd, head);
@@ -99,7 +95,7 @@ pub(super) fn attend<S: Instructions>(
         for (group, pairs) in
             head.iter_mut().zip(buffers.queries[query..].iter_mut().step_by(count))
         {
-            *pairs = rounding.pairs(std::mem::take(group).load(simd)).to_array();
+            rounding.pairs(std::mem::take(group).load(simd)).store_array(&mut pairs.0);
         }
         // The scale must be above zero, so that a hidden key's score stays at minus infinity.
         let query_scale = rounding.scale * (LOG2_E / points) + f32::MIN_POSITIVE;
@@ -172,14 +168,37 @@ impl<S: Instructions> Kernel<S> for Int8<'_> {
     }
 
     #[inline(always)]
-    fn weigh(&mut self, simd: S, query: usize, first_page: usize, scores: &mut [Floats]) {
+    fn weigh(&mut self, simd: S, first: usize, first_page: usize, scores: &mut [&mut [Floats]]) {
         let Buffers { softmaxes, value_scales, weights, span, .. } = &mut *self.buffers;
-        let (softmax, rounding) =
-            weigh(simd, softmaxes[query].query_scale, scores, &value_scales[first_page..]);
-        span[self.groups * softmaxes.len() + query] = bytemuck::cast(softmax);
-        weights.resize(weights.len().max(scores.len() * softmaxes.len()), [0; 16]);
-        for (block, page) in scores.iter().enumerate() {
-            weights[block * softmaxes.len() + query] = rounding.pairs(page.load(simd)).to_array();
+        let (count, blocks) = (softmaxes.len(), scores[0].len());
+        let (softmaxes, value_scales) =
+            (&softmaxes[first..], &value_scales[first_page..][..blocks]);
+        let mut highests = [f32x16::splat(simd, 0.0); WEIGHED];
+        for (lanes, scores) in highests.iter_mut().zip(&*scores) {
+            *lanes = highest(simd, scores);
+        }
+        let (mut ceilings, softmaxes) = ([0.0; WEIGHED], &softmaxes[..scores.len()]);
+        for ((ceiling, highest), softmax) in ceilings.iter_mut().zip(highests).zip(softmaxes) {
+            *ceiling = (highest.reduce_max() * softmax.query_scale).ceil().max(f32::MIN);
+        }
+        let mut tallies = [Tally::new(simd); WEIGHED];
+        for (query, (scores, tally)) in scores.iter_mut().zip(&mut tallies).enumerate() {
+            let scale_and_ceiling = [softmaxes[query].query_scale, ceilings[query]];
+            *tally = exponentiate(simd, scale_and_ceiling, scores, value_scales);
+        }
+        let mut roundings = [Rounding::new(0.0, 1.0); WEIGHED];
+        let results = &mut span[self.groups * count + first..][..scores.len()];
+        for (query, (result, tally)) in results.iter_mut().zip(tallies).enumerate() {
+            let result: &mut SpanSoftmax = cast_mut(result);
+            roundings[query] = Rounding::new(tally.largest(), WEIGHT_LIMIT);
+            (result.ceiling, result.scale) = (ceilings[query], roundings[query].scale);
+            result.total = tally.total(blocks);
+        }
+        weights.resize(weights.len().max(blocks * count), Pairs::default());
+        for (query, (scores, rounding)) in (first..).zip(scores.iter().zip(roundings)) {
+            for (page, weights) in scores.iter().zip(weights.chunks_exact_mut(count)) {
+                rounding.pairs(page.load(simd)).store_array(&mut weights[query].0);
+            }
         }
     }
 
@@ -192,9 +211,12 @@ impl<S: Instructions> Kernel<S> for Int8<'_> {
             let sums: &mut [[[i32; 16]; 2]] = cast_slice_mut(sums);
             for from in (0..2).step_by(halves::<S>()) {
                 let mut dots = [[i32x16::splat(simd, 0); 2]; QUERIES];
-                for query in 0..QUERIES {
-                    for half in 0..halves::<S>() {
-                        dots[query][half] = i32x16::load_array_ref(simd, &sums[query][from + half]);
+                if tile.block > 0 {
+                    for query in 0..QUERIES {
+                        for half in 0..halves::<S>() {
+                            let sums = &sums[query][from + half];
+                            dots[query][half] = i32x16::load_array_ref(simd, sums);
+                        }
                     }
                 }
                 let upcoming = tile.upcoming.wrapping_add(group * SQUARE_LINES);
@@ -218,7 +240,6 @@ impl<S: Instructions> Kernel<S> for Int8<'_> {
             }
             None => add_span(simd, span, softmaxes, self.sums),
         }
-        span.fill(Floats::default());
     }
 }
 
@@ -241,36 +262,6 @@ fn add_span<S: Simd>(simd: S, span: &[Floats], softmaxes: &mut [Softmax], sums: 
             cell.store(sums);
         }
     }
-}
-
-/// Replaces one query's scores for a span by weights, which include the values' scales. Also returns how those
-/// are to be rounded.
-#[inline(always)]
-fn weigh<S: Simd>(
-    simd: S,
-    query_scale: f32,
-    scores: &mut [Floats],
-    value_scales: &[Floats],
-) -> (SpanSoftmax, Rounding) {
-    let ceiling = (highest(simd, scores) * query_scale).ceil().max(f32::MIN);
-    let (mut total, mut largest) = (i32x16::splat(simd, 0), i32x16::splat(simd, 0));
-    // In one loop, the chain of operations would be too long for a processor to overlap it with the next.
-    let halves = cast_slice_mut::<_, [f32; 16]>(scores);
-    for half in &mut *halves {
-        exp2(f32x16::load_array_ref(simd, half) * query_scale - ceiling).store_array(half);
-    }
-    for (half, value_scales) in halves.iter_mut().zip(cast_slice::<_, [f32; 16]>(value_scales)) {
-        let weights = f32x16::load_array_ref(simd, half);
-        total += weights.mul_add_precise(UNIT_WEIGHT, ROUNDER).bitcast::<i32x16<S>>();
-        let weights = weights * f32x16::load_array_ref(simd, value_scales);
-        largest = largest.max(magnitude_bits(weights));
-        weights.store_array(half);
-    }
-    let largest = f32::from_bits(largest.reduce_max().cast_unsigned());
-    let rounding = Rounding::new(largest, WEIGHT_LIMIT);
-    let rounders = ROUNDER.to_bits().wrapping_mul((GROUP * scores.len()) as u32);
-    let total = total.reduce_sum().cast_unsigned().wrapping_sub(rounders) as f32 / UNIT_WEIGHT;
-    (SpanSoftmax { ceiling, total, scale: rounding.scale, ..Zeroable::zeroed() }, rounding)
 }
 
 /// How many of a square's two halves the registers have room for.
@@ -314,7 +305,7 @@ fn add_bytes<S: Instructions, const QUERIES: usize, const PARITY: usize>(
         }
         for query in 0..QUERIES {
             for half in 0..halves.len() {
-                let factors = factors[query][8 * PARITY + line];
+                let factors = factors[query].0[8 * PARITY + line];
                 dots[query][half] = simd.add_pair(dots[query][half], columns[half], factors);
             }
         }
@@ -324,24 +315,4 @@ fn add_bytes<S: Instructions, const QUERIES: usize, const PARITY: usize>(
 #[inline(always)]
 fn tile_of<const QUERIES: usize>(factors: &[Pairs], first: usize) -> &[Pairs; QUERIES] {
     factors[first..].first_chunk().expect("each query has factors")
-}
-
-/// `2^x` to five digits, for an `x` of at most zero. NaN stays NaN.
-#[inline(always)]
-fn exp2<S: Simd>(x: f32x16<S>) -> f32x16<S> {
-    const BIASED: f32 = ROUNDER + 127.0;
-    let whole = x + BIASED;
-    let rest = x - (whole - BIASED);
-    let mut series = f32x16::splat(x.simd, 0.009_666_37);
-    for coefficient in [0.055_921_98, 0.240_223_5, 0.693_121, 1.0] {
-        series = series.mul_add_precise(rest, coefficient);
-    }
-    let power: f32x16<S> = (whole.bitcast::<i32x16<S>>() << 23).bitcast();
-    x.simd_lt(LEAST_POWER).select(f32x16::splat(x.simd, 0.0), series * power)
-}
-
-/// Two to the power of a whole number that is at most zero.
-#[inline(always)]
-fn power_of_two(power: f32) -> f32 {
-    if power < LEAST_POWER { 0.0 } else { f32::from_bits(((power + 127.0) as u32) << 23) }
 }

@@ -137,6 +137,6 @@ pub(super) const ROUNDER: f32 = (3 << 22) as f32;
 
 /// These have the same order as the magnitudes, and make NaN the largest of all.
 #[inline(always)]
-pub(super) fn magnitude_bits<S: Simd>(numbers: f32x16<S>) -> i32x16<S> {
+fn magnitude_bits<S: Simd>(numbers: f32x16<S>) -> i32x16<S> {
     numbers.abs().bitcast()
 }

@@ -12,6 +12,9 @@ use crate::kernels::{Fletcher, Floats, Instructions, Line};
 
 /// How far ahead of the arithmetic the cache is fetched, at least.
 const PREFETCH_LINES: usize = 64;
+/// The most queries that are weighed together. One query's softmax is a chain of steps that each wait for the
+/// one before, so a kernel takes all of these through one step before it begins the next.
+pub(super) const WEIGHED: usize = 8;
 
 /// The arithmetic of one precision. It numbers a job's queries by KV head first.
 pub(super) trait Kernel<S: Instructions> {
@@ -21,9 +24,15 @@ pub(super) trait Kernel<S: Instructions> {
     /// Scores a page's keys for a tile of queries.
     fn score<const QUERIES: usize>(&mut self, simd: S, tile: Tile);
 
-    /// Turns one query's scores for a whole span into weights. `first_page` is the [`Tile::page`]
-    /// of the first of them.
-    fn weigh(&mut self, simd: S, query: usize, first_page: usize, scores: &mut [Floats]);
+    /// Turns the scores of a few neighbouring queries, for a whole span, into weights. `first_page` is the
+    /// [`Tile::page`] of the span's first block.
+    fn weigh(
+        &mut self,
+        simd: S,
+        first_query: usize,
+        first_page: usize,
+        scores: &mut [&mut [Floats]],
+    );
 
     /// Adds a page's weighted values to the sums of a tile of queries.
     fn mix<const QUERIES: usize>(&mut self, simd: S, tile: Tile);
@@ -76,13 +85,14 @@ pub(super) fn sweep<S: Instructions, K: Kernel<S>>(
         let stride = span.len() | 1;
         scores.resize(scores.len().max(kv_heads * queries * stride), Floats::default());
         vectorize!(simd, sweep.read::<S, K, KEYS>(simd, kernel, span, scores, stride));
-        for head in 0..kv_heads {
-            for query in head * queries..(head + 1) * queries {
-                let scores = &mut scores[query * stride..][..span.len()];
-                for (scores, block) in scores.iter_mut().zip(span) {
-                    hide(simd, scores, block.masks[query - head * queries]);
+        for (head, scores) in scores.chunks_mut(queries * stride).take(kv_heads).enumerate() {
+            let tiles = scores.chunks_mut(WEIGHED * stride);
+            for (first, scores) in (head * queries..).step_by(WEIGHED).zip(tiles) {
+                let (mut rows, mut count) = (<[&mut [Floats]; WEIGHED]>::default(), 0);
+                for (row, scores) in rows.iter_mut().zip(scores.chunks_mut(stride)) {
+                    (*row, count) = (&mut scores[..span.len()], count + 1);
                 }
-                kernel.weigh(simd, query, head * span.len(), scores);
+                vectorize!(simd, kernel.weigh(simd, first, head * span.len(), &mut rows[..count]));
             }
         }
         vectorize!(simd, sweep.read::<S, K, VALUES>(simd, kernel, span, scores, stride));
@@ -144,6 +154,9 @@ impl Sweep<'_> {
                     by_size!(1 2 3 4 5 6 7 8);
                     queries.start += tile_queries;
                 }
+                if PART == KEYS {
+                    hide(simd, &mut scores[head * masks.len() * stride + block..], stride, masks);
+                }
                 // The lines are still in the L1 cache, and any damage before their use is found.
                 let index = (self.first_block + block) * self.kv_heads + head;
                 if let Some(checksums) = self.checksums.get_mut(index) {
@@ -156,10 +169,14 @@ impl Sweep<'_> {
     }
 }
 
-/// Gives a score of minus infinity to each token that is not in `mask`.
+/// Gives a score of minus infinity to each token of a page that is not in a query's mask. The queries' `scores`
+/// lie at intervals of `stride`.
 #[inline(always)]
-fn hide<S: Simd>(simd: S, scores: &mut Floats, mask: u32) {
-    if mask != u32::MAX {
+fn hide<S: Simd>(simd: S, scores: &mut [Floats], stride: usize, masks: &[u32]) {
+    if masks.iter().fold(u32::MAX, |seen_by_all, mask| seen_by_all & mask) == u32::MAX {
+        return;
+    }
+    for (scores, &mask) in scores.iter_mut().step_by(stride).zip(masks) {
         let ([low, high], hidden) = (scores.load(simd), f32x16::splat(simd, f32::NEG_INFINITY));
         scores.store([
             mask32x16::from_bitmask(simd, mask.into()).select(low, hidden),
@@ -168,12 +185,13 @@ fn hide<S: Simd>(simd: S, scores: &mut Floats, mask: u32) {
     }
 }
 
+/// The highest score in each lane.
 #[inline(always)]
-pub(super) fn highest<S: Simd>(simd: S, scores: &[Floats]) -> f32 {
+pub(super) fn highest<S: Simd>(simd: S, scores: &[Floats]) -> f32x16<S> {
     let mut highest = f32x16::splat(simd, f32::NEG_INFINITY);
     for page in scores {
         let [low, high] = page.load(simd);
         highest = highest.max(low.max(high));
     }
-    highest.reduce_max()
+    highest
 }
