@@ -13,6 +13,7 @@ mod spans;
 mod states;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use model::BlockId;
@@ -105,6 +106,13 @@ impl KvCache {
         slabs.allocate(block.index());
     }
 
+    /// The pages that some KV `heads` of one layer have in a block that has memory. Verify them after
+    /// reading them.
+    pub(crate) fn pages(&self, block: Block, layer: usize, heads: Range<usize>) -> Pages<'_> {
+        let slabs = if block.is_in_pool() { &self.pool } else { &self.scratch };
+        Pages::new(slabs.get(block.index()), &self.layout, layer, heads, self.checks)
+    }
+
     /// Lends out one layer's pages of `blocks`, which ascend and have memory.
     pub(crate) fn pages_mut(&mut self, blocks: &[Block], layer: usize) -> Vec<PagesMut<'_>> {
         let indices = Vec::from_iter(blocks.iter().map(|block| block.index()));
@@ -170,10 +178,10 @@ impl KvCache {
 
     /// Each page's keys and then its values. Anchors of different releases exchange these bytes.
     fn export_block(&self, block: BlockId, mut rest: &mut [u8]) {
-        let (block, mut copies) = (self.pool.get(block.0 as usize), Vec::new());
+        let mut copies = Vec::new();
         for layer in 0..self.layout.layers.len() {
             for head in 0..self.layout.layers[layer].kv_heads {
-                let page = Pages::new(block, &self.layout, layer, head..head + 1, self.checks);
+                let page = self.pages(Block::Pool(block), layer, head..head + 1);
                 let copy =
                     page.lines.map(|it| rest.split_off_mut(..size_of_val(it)).expect("it fits"));
                 copies.push((page, copy));

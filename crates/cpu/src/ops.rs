@@ -72,7 +72,10 @@ impl Backend {
 
     /// Rounds `rows`, which have this many `groups` each, for a product.
     pub fn round_rows(&self, rows: &mut [Floats], groups: usize, output: &mut Inputs) {
-        self.update_and_round(rows, groups, None, output, &|_, _| {});
+        match self.is_rotated {
+            true => output.rotate_rows(self, rows, groups),
+            false => self.update_and_round(rows, groups, None, output, &|_, _| {}),
+        }
     }
 
     fn update_and_round(
@@ -93,9 +96,12 @@ impl Backend {
                 let normalized = memory.alloc_slice_fill_default(groups);
                 for (index, row) in rows.chunks_mut(groups).enumerate() {
                     update(job * each + index, row);
-                    normalized.copy_from_slice(row);
-                    norm.inspect(|norm| self.normalize(normalized, norm));
-                    run.round(self.instructions, index, normalized);
+                    if let Some(norm) = norm {
+                        normalized.copy_from_slice(row);
+                        self.normalize(normalized, norm);
+                    }
+                    let values = if norm.is_some() { &*normalized } else { row };
+                    run.round(self.instructions, index, values);
                 }
             });
         });

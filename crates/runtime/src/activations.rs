@@ -3,17 +3,15 @@
 use cpu::{Backend, ExpertOutputs, Floats, Grid, Inputs, Norm, Projection};
 
 impl Activations {
-    /// Drops all other tokens from the residual stream, and rounds the mixer's result for the `kept` ones.
-    pub(crate) fn keep_only(&mut self, backend: &Backend, kept: Vec<usize>) {
-        let groups = self.residual.len() / self.hidden.tokens();
+    /// Drops all but the `kept` tokens from the residual stream and from the `inputs`.
+    pub(crate) fn keep_only(&mut self, kept: &[usize]) {
+        let groups = self.residual.len() / self.inputs.tokens();
         for (index, token) in kept.iter().enumerate() {
             self.residual.copy_within(token * groups..(token + 1) * groups, index * groups);
         }
         self.residual.truncate(kept.len() * groups);
-        let embeddings = std::mem::take(&mut self.layer_embeddings);
-        self.layer_embeddings.select(&embeddings, &kept);
-        self.products.select(&self.hidden, &kept);
-        self.inputs.round(backend, &self.products);
+        self.layer_embeddings.keep(kept);
+        self.inputs.keep(kept);
     }
 
     /// Adds a projection of `inputs` to the residual stream, whose `next` norm then replaces them.
@@ -34,7 +32,9 @@ pub(crate) struct Activations {
     /// What the next matrix multiplies.
     pub(crate) inputs: Inputs,
     pub(crate) products: Grid<Floats>,
-    /// The result of a mixer, or of a gate, before it is rounded.
+    /// The result of attention before it is rounded, one token's row after another.
+    pub(crate) attended: Vec<Floats>,
+    /// The result of a recurrent mixer, or of a gate, before it is rounded.
     pub(crate) hidden: Grid<Floats>,
     pub(crate) experts: ExpertOutputs,
     /// Each layer's own embeddings, if the model has those.

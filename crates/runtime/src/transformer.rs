@@ -169,11 +169,11 @@ impl Activations {
             embeddings.run(backend, batch, &mut self.residual, &mut self.layer_embeddings);
         }
         for (index, layer) in weights.layers.iter().enumerate() {
-            let Self { inputs, products, hidden, .. } = self;
+            let Self { inputs, products, hidden, attended, .. } = self;
             let has_mixed = match &layer.mixer {
                 Mixer::Attention(attention) => {
                     backend.multiply(&attention.qkv, inputs, products);
-                    let attend = |cache: &mut _| plans.attend(attention, products, cache, hidden);
+                    let attend = |cache: &mut _| plans.attend(attention, products, cache, attended);
                     stage.with_cache(backend.threads, index, attend)
                 }
                 Mixer::DeltaNet(net) => {
@@ -186,6 +186,13 @@ impl Activations {
             if !has_mixed {
                 return;
             }
+            match &layer.mixer {
+                Mixer::Attention(_) => {
+                    let groups = attended.len() / batch.len();
+                    backend.round_rows(attended, groups, inputs);
+                }
+                Mixer::DeltaNet(_) => inputs.round(backend, hidden),
+            }
             // After the last layer's keys and values are stored, only the tokens whose logits are
             // wanted need any more work.
             if index + 1 == weights.layers.len() && !batch.iter().all(|it| it.wants_logits) {
@@ -194,9 +201,7 @@ impl Activations {
                     logits.reshape(0, 0);
                     return;
                 }
-                self.keep_only(backend, kept);
-            } else {
-                inputs.round(backend, hidden);
+                self.keep_only(&kept);
             }
             layer.finish(backend, self, norm(index + 1));
         }

@@ -70,16 +70,45 @@ const SIGNS: [Floats; BLOCK_GROUPS] = {
 /// Rotates and rounds one block for each token. `values` has every token's first group, then every
 /// token's second, and so on.
 pub(crate) fn round(set: InstructionSet, values: &[Floats], blocks: &mut [Rounded], tokens: usize) {
-    let (groups, count) = (values.len().div_ceil(tokens), blocks.len());
+    round_spaced(set, values, blocks, Spacing::of_grid(values, tokens));
+}
+
+/// Where the values of one block lie.
+#[derive(Clone, Copy)]
+pub(crate) struct Spacing {
+    /// How many cells each token has.
+    pub(crate) groups: usize,
+    /// The distance from a cell to that of the same token's next group.
+    pub(crate) next_group: usize,
+    /// The distance to that of the next token's same group.
+    pub(crate) next_token: usize,
+}
+
+impl Spacing {
+    /// That of `values` which have the first group of all these `tokens`, then the second, and so on.
+    pub(crate) fn of_grid(values: &[Floats], tokens: usize) -> Self {
+        Self { groups: values.len().div_ceil(tokens), next_group: tokens, next_token: 1 }
+    }
+}
+
+/// The same as [`round`], for values with any [`Spacing`].
+pub(crate) fn round_spaced(
+    set: InstructionSet,
+    values: &[Floats],
+    blocks: &mut [Rounded],
+    Spacing { groups, next_group, next_token }: Spacing,
+) {
+    let count = blocks.len();
     dispatch!(set, simd => vectorize!(simd, {
         for (token, block) in blocks.iter_mut().enumerate() {
-            // Other cores wrote the values, and each group of a token lies far from the next.
-            let upcoming = values.iter().skip(token + TOKENS_AHEAD).step_by(tokens);
+            let values = &values[token * next_token..];
+            // Other cores wrote the values, and the processor cannot tell where the next ones lie.
+            let upcoming = values.iter().skip(TOKENS_AHEAD * next_token).step_by(next_group);
             upcoming.take(if token + TOKENS_AHEAD < count { groups } else { 0 }).for_each(prefetch);
             // With a constant length, the compiler keeps a whole block in registers.
             match groups {
-                BLOCK_GROUPS => round_token(simd, &values[token..], tokens, BLOCK_GROUPS, block),
-                _ => round_token(simd, &values[token..], tokens, groups, block),
+                BLOCK_GROUPS => round_token(simd, values, next_group, BLOCK_GROUPS, block),
+                _ => round_token(simd, values, next_group, groups, block),
             }
         }
     }));

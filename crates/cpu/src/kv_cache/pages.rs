@@ -87,27 +87,6 @@ impl<'a> PagesMut<'a> {
         })
     }
 
-    /// Takes out the pages of its first few heads.
-    pub(crate) fn split_off(&mut self, heads: usize) -> Self {
-        let lines = [0, 1].map(|part| {
-            self.lines[part]
-                .split_off_mut(..heads * self.page_lines[part])
-                .expect("it has those heads")
-        });
-        let checksums = self.checksums.split_off_mut(..heads).expect("it has those heads");
-        Self { lines, checksums, ..*self }
-    }
-
-    pub(crate) fn reborrow(&mut self) -> PagesMut<'_> {
-        let [keys, values] = &mut self.lines;
-        PagesMut {
-            lines: [keys, values],
-            checksums: self.checksums,
-            page_lines: self.page_lines,
-            checks: self.checks,
-        }
-    }
-
     pub(crate) fn each(self) -> impl Iterator<Item = PageMut<'a>> {
         let Self { lines: [keys, values], checksums, page_lines, checks } = self;
         let lines = keys.chunks_mut(page_lines[0]).zip(values.chunks_mut(page_lines[1]));
@@ -116,15 +95,6 @@ impl<'a> PagesMut<'a> {
             checksums,
             checks,
         })
-    }
-
-    /// The pages of some of its heads. Verify them after reading them.
-    pub(crate) fn get(&self, heads: Range<usize>) -> Pages<'_> {
-        let part = |part: usize| {
-            &self.lines[part]
-                [heads.start * self.page_lines[part]..heads.end * self.page_lines[part]]
-        };
-        Pages { lines: [part(0), part(1)], checksums: &self.checksums[heads], checks: self.checks }
     }
 }
 

@@ -1,8 +1,10 @@
 //! Attention over paged blocks and draft trees, and how the threads share it.
 //!
-//! One job computes all the queries that a run of one sequence's tokens has for some KV heads. A
-//! stream's draft tree is usually one run, so its cache is read from memory, and verified, once. The job also
-//! stores the keys and values that no other run sees, so that their pages are not fetched twice.
+//! One step stores the new keys and values, after which the cache is only read. Each job then finds its own
+//! pages, so the thread that deals the jobs does nothing for each block while the others wait.
+//!
+//! A job computes all the queries that a run of one sequence's tokens has for some KV heads. A stream's draft
+//! tree is usually one run, so its cache is read from memory, and verified, once.
 
 mod pieces;
 mod runs;
@@ -14,14 +16,14 @@ use std::sync::Mutex;
 use serde::Serialize;
 
 use self::pieces::Piece;
-use self::runs::{JOBS_PER_THREAD, Run, RunJob, Write, assign_writes, divide};
-use self::task::{Task, edits};
+use self::runs::{JOBS_PER_THREAD, Run, RunJob, Write, divide, writes};
+use self::task::{Edit, Task};
 use self::visibility::Visibility;
 use super::grid::Grid;
 use crate::attention_shape::AttentionShape;
 use crate::kernels::attention::Spans;
 use crate::kernels::{Floats, GROUP};
-use crate::kv_cache::{Block, KvCache, PagesMut};
+use crate::kv_cache::KvCache;
 use crate::{Backend, Input, Rotations, job_memory};
 
 /// What is done to a layer's heads before they attend, apart from their rotation.
@@ -73,10 +75,7 @@ pub struct AttentionPlan<'a> {
     backend: &'a Backend,
     shape: AttentionShape,
     batch: &'a [Input<'a>],
-    /// The blocks that any token sees, in ascending order.
-    blocks: Vec<Block>,
-    /// The writes to blocks that several runs see, in the same order. They take a step of their own.
-    shared_writes: Vec<Write>,
+    writes: Vec<Write>,
     runs: Vec<Run>,
     /// Jobs that read the same pages are neighbours.
     jobs: Vec<RunJob>,
@@ -92,74 +91,70 @@ impl<'a> AttentionPlan<'a> {
         backend.threads.for_each_chunk(&mut runs, 1, |_, run| {
             run[0].visibility = Visibility::new(&batch[run[0].tokens.clone()], &shape);
         });
-        let (blocks, shared_writes) = assign_writes(batch, &mut runs);
         let pieces = pieces::cut(&mut jobs, &runs, &shape, backend.threads.count());
         let earlier = vec![Floats::default(); pieces.iter().map(|it| it.cells).sum()].into();
-        Self { backend, shape, batch, blocks, shared_writes, runs, jobs, pieces, earlier }
+        Self { backend, shape, batch, writes: writes(batch), runs, jobs, pieces, earlier }
     }
 
-    /// Puts the keys and values of a `step` in the cache, and computes attention for its queries into `output`.
-    pub fn attend(&self, step: AttentionStep, cache: &mut KvCache, output: &mut Grid<Floats>) {
-        let writes = self.runs.iter().flat_map(|run| &run.writes).chain(&self.shared_writes);
-        writes.for_each(|write| cache.allocate(write.block));
-        self.store_shared(step, cache);
-
-        // A job gets its run's cells in each group of each query head that shares one of its KV heads.
-        let (tokens, groups) = (self.batch.len(), self.shape.head_width / GROUP);
-        let each = self.shape.heads_per_kv_head() * groups;
-        let mut cells =
-            Vec::from_iter(output.reshape(self.shape.heads * groups, tokens).chunks_mut(tokens));
-        let mut pages = cache.pages_mut(&self.blocks, step.layer);
+    /// Puts the keys and values of a `step` in the cache, and computes attention for its queries. `output`
+    /// gets one token's row after another.
+    pub fn attend(&self, step: AttentionStep, cache: &mut KvCache, output: &mut Vec<Floats>) {
+        if step.heads.projected != Projected::Nothing {
+            self.store(step, cache);
+        }
+        let (cache, threads) = (&*cache, self.backend.threads);
         let mut earlier = self.earlier.lock().expect("a panic ends the pass");
-        self.run_pieces(step, &pages, &mut earlier);
+        self.run_pieces(step, cache, &mut earlier);
+
+        // A job gets the part of each of its tokens' rows that belongs to its KV heads.
+        let each = self.shape.heads_per_kv_head() * self.shape.head_width / GROUP;
+        output.resize(self.batch.len() * self.shape.kv_heads * each, Floats::default());
         job_memory::lend(|memory| {
+            let rows = memory.alloc_slice_fill_iter(output.chunks_mut(self.shape.kv_heads * each));
             let claims = memory.alloc_slice_fill_iter(self.jobs.iter().map(|job| {
-                let RunJob { run, kv_heads: heads, .. } = job;
-                let Run { tokens, writes, .. } = &self.runs[*run];
-                let cells = cells[heads.start * each..heads.end * each].iter_mut();
-                let cells =
-                    cells.map(|it| it.split_off_mut(..tokens.len()).expect("runs cover the batch"));
-                let own =
-                    writes.iter().map(|it| pages[self.index(it.block)].split_off(heads.len()));
-                (memory.alloc_slice_fill_iter(cells), memory.alloc_slice_fill_iter(own))
+                let rows = rows[self.runs[job.run].tokens.clone()].iter_mut();
+                memory.alloc_slice_fill_iter(rows.map(|row| {
+                    row.split_off_mut(..job.kv_heads.len() * each).expect("a row has every head")
+                }))
             }));
-            let threads = self.backend.threads;
             threads.reading(|| {
                 threads.for_each_chunk(claims, 1, |job, claim| {
-                    let ((cells, own), job) = (&mut claim[0], &self.jobs[job]);
+                    let job = &self.jobs[job];
                     job_memory::lend(|memory| {
                         let task = Task { plan: self, step, memory };
-                        task.run(job, &earlier[job.earlier_cells.clone()], &pages, own, cells);
+                        task.run(job, &earlier[job.earlier_cells.clone()], cache, claim[0]);
                     });
                 })
             });
         });
     }
 
-    fn run_pieces(&self, step: AttentionStep, pages: &[PagesMut], mut results: &mut [Floats]) {
+    fn store(&self, step: AttentionStep, cache: &mut KvCache) {
+        let blocks = Vec::from_iter(self.writes.iter().map(|write| write.block));
+        blocks.iter().for_each(|&block| cache.allocate(block));
+        let mut pages =
+            Vec::from_iter(self.writes.iter().zip(cache.pages_mut(&blocks, step.layer)));
+        // In the order of the jobs, a page is usually written by the core that goes on to read it.
+        pages.sort_unstable_by_key(|(write, _)| write.tokens[0]);
+        let mut edits = Vec::with_capacity(pages.len() * self.shape.kv_heads);
+        for (Write { tokens, .. }, pages) in pages {
+            edits.extend(pages.each().enumerate().map(|(head, page)| Edit { page, head, tokens }));
+        }
+        let size = edits.len().div_ceil(JOBS_PER_THREAD * self.backend.threads.count());
+        self.backend.threads.for_each_chunk(&mut edits, size, |_, edits| {
+            job_memory::lend(|memory| Task { plan: self, step, memory }.store(edits));
+        });
+    }
+
+    fn run_pieces(&self, step: AttentionStep, cache: &KvCache, mut results: &mut [Floats]) {
         let room = |piece: &Piece| results.split_off_mut(..piece.cells).expect("each has room");
         let mut rooms = Vec::from_iter(self.pieces.iter().map(room));
         self.backend.threads.for_each_chunk(&mut rooms, 1, |index, room| {
             let Piece { job, blocks, .. } = &self.pieces[index];
             job_memory::lend(|memory| {
                 let (task, spans) = (Task { plan: self, step, memory }, Spans::Stored(room[0]));
-                task.attend(&self.jobs[*job], blocks.clone(), [pages, &[]], spans);
+                task.attend(&self.jobs[*job], blocks.clone(), cache, spans);
             });
         });
-    }
-
-    fn store_shared(&self, step: AttentionStep, cache: &mut KvCache) {
-        let blocks = Vec::from_iter(self.shared_writes.iter().map(|write| write.block));
-        let mut pages = cache.pages_mut(&blocks, step.layer);
-        let mut edits = Vec::from_iter(edits(&self.shared_writes, &mut pages, 0));
-        let size = edits.len().div_ceil(JOBS_PER_THREAD * self.backend.threads.count()).max(1);
-        self.backend.threads.for_each_chunk(&mut edits, size, |_, edits| {
-            job_memory::lend(|memory| Task { plan: self, step, memory }.store(edits));
-        });
-    }
-
-    /// A block's place among those that any token sees.
-    fn index(&self, block: Block) -> usize {
-        self.blocks.binary_search(&block).expect("some token sees the block")
     }
 }

@@ -55,11 +55,21 @@ impl<T: Copy + Default> Grid<T> {
     }
 
     /// Becomes a copy of some `tokens` of `all`.
-    pub fn select(&mut self, all: &Self, tokens: &[usize]) {
+    pub(super) fn select(&mut self, all: &Self, tokens: &[usize]) {
         let groups = self.reshape(all.groups, tokens.len()).chunks_mut(tokens.len());
         for (cells, all) in groups.zip((0..).map(|group| all.group(group))) {
             cells.iter_mut().zip(tokens).for_each(|(cell, &token)| *cell = all[token]);
         }
+    }
+
+    /// Drops all but some `tokens`, which ascend.
+    pub fn keep(&mut self, tokens: &[usize]) {
+        for group in 0..self.groups {
+            for (index, token) in tokens.iter().enumerate() {
+                self.cells[group * tokens.len() + index] = self.cells[group * self.tokens + token];
+            }
+        }
+        self.tokens = if self.groups == 0 { 0 } else { tokens.len() };
     }
 
     /// Lends out all the cells, by runs of `each` tokens and then by group.

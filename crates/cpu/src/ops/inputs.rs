@@ -2,7 +2,7 @@
 
 use super::grid::{Grid, MANY_CELLS};
 use crate::Backend;
-use crate::kernels::rotation::{self, BLOCK_GROUPS, Rounded};
+use crate::kernels::rotation::{self, BLOCK_GROUPS, Rounded, Spacing};
 use crate::kernels::{Floats, InstructionSet, Quants, elementwise};
 
 /// The tokens of one block that a thread rounds at a time.
@@ -26,12 +26,13 @@ pub(super) enum TokenRun<'a> {
 /// A part of the work of rounding a grid.
 pub(super) enum Rounding<'a> {
     Groups(&'a [Floats], &'a mut [Quants]),
-    /// Some tokens of one block. The number is that of all the grid's tokens.
-    Blocks(&'a [Floats], &'a mut [Rounded], usize),
+    /// Some tokens of one block.
+    Blocks(&'a [Floats], &'a mut [Rounded], Spacing),
 }
 
 impl Inputs {
-    pub(super) fn tokens(&self) -> usize {
+    /// How many tokens it has.
+    pub fn tokens(&self) -> usize {
         self.groups.tokens().max(self.blocks.tokens())
     }
 
@@ -39,6 +40,12 @@ impl Inputs {
     pub(super) fn select(&mut self, all: &Self, tokens: &[usize]) {
         self.groups.select(&all.groups, tokens);
         self.blocks.select(&all.blocks, tokens);
+    }
+
+    /// Drops all but some `tokens`, which ascend.
+    pub fn keep(&mut self, tokens: &[usize]) {
+        self.groups.keep(tokens);
+        self.blocks.keep(tokens);
     }
 
     /// Takes a new shape, and lends out its cells in runs of `each` tokens.
@@ -65,6 +72,20 @@ impl Inputs {
         Rounding::run(backend, cells.len() >= MANY_CELLS, &mut jobs);
     }
 
+    /// Becomes `rows`, rotated and rounded. Each token has a row of this many `groups`.
+    pub(super) fn rotate_rows(&mut self, backend: &Backend, rows: &[Floats], groups: usize) {
+        self.blocks.reshape(groups.div_ceil(BLOCK_GROUPS), rows.len() / groups);
+        let (runs, mut jobs) = (self.blocks.token_runs(JOB_TOKENS), Vec::new());
+        for (rows, run) in rows.chunks(JOB_TOKENS * groups).zip(runs) {
+            jobs.extend((0..).step_by(BLOCK_GROUPS).zip(run).map(|(first, cells)| {
+                let own = BLOCK_GROUPS.min(groups - first);
+                let spacing = Spacing { groups: own, next_group: 1, next_token: groups };
+                Rounding::Blocks(&rows[first..], cells, spacing)
+            }));
+        }
+        Rounding::run(backend, rows.len() >= MANY_CELLS, &mut jobs);
+    }
+
     /// Adds the `jobs` that make it `values`, which are the cells of a grid of so many `tokens`.
     pub(super) fn plan_rounding<'a>(
         &'a mut self,
@@ -81,9 +102,10 @@ impl Inputs {
         }
         let blocks = self.blocks.reshape(groups.div_ceil(BLOCK_GROUPS), tokens).chunks_mut(tokens);
         for (cells, values) in blocks.zip(values.chunks(BLOCK_GROUPS * tokens)) {
+            let spacing = Spacing::of_grid(values, tokens);
             let runs = (0..).step_by(JOB_TOKENS).zip(cells.chunks_mut(JOB_TOKENS));
             jobs.extend(
-                runs.map(|(first, cells)| Rounding::Blocks(&values[first..], cells, tokens)),
+                runs.map(|(first, cells)| Rounding::Blocks(&values[first..], cells, spacing)),
             );
         }
     }
@@ -95,7 +117,9 @@ impl Rounding<'_> {
         let set = backend.instructions;
         backend.threads.for_each_chunk_if(is_large, jobs, 1, |_, job| match &mut job[0] {
             Self::Groups(values, cells) => elementwise::quantize(set, values, &mut **cells),
-            Self::Blocks(values, cells, tokens) => rotation::round(set, values, cells, *tokens),
+            Self::Blocks(values, cells, spacing) => {
+                rotation::round_spaced(set, values, cells, *spacing)
+            }
         });
     }
 }

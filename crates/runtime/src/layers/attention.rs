@@ -114,13 +114,14 @@ impl<'a> AttentionPlans<'a> {
         Self { rotations: ropes.iter().map(|rope| rope.at(backend, batch)).collect(), plans }
     }
 
-    /// Puts the keys and values of `qkv` in the cache, and computes attention for its queries into `output`.
+    /// Puts the keys and values of `qkv` in the cache, and computes attention for its queries. `output` gets one
+    /// token's row after another.
     pub(crate) fn attend(
         &self,
         attention: &Attention,
         qkv: &Grid<Floats>,
         cache: &mut KvCache,
-        output: &mut Grid<Floats>,
+        output: &mut Vec<Floats>,
     ) {
         let Attention { shape, ref heads, rope, cache_layer: layer, .. } = *attention;
         let (_, plan) = self.plans.iter().find(|it| it.0 == shape).expect("every shape has a plan");

@@ -60,9 +60,9 @@ fn run_mixers(
         }
         shapes.push(attention.shape);
         let qkv = Grid::random(attention.qkv.iter().map(Matrix::output_groups).sum(), tokens);
-        let mut output = Grid::default();
+        let mut output = Vec::new();
         plans.attend(attention, &qkv, &mut cache, &mut output);
-        record(output.cells_mut());
+        record(&output);
     }
     // Its kernel takes one token at a time, so a longer batch would check nothing more.
     if let Some(net) = weights.layers.iter().find_map(Layer::delta_net) {

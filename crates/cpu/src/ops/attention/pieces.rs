@@ -1,7 +1,7 @@
 //! Shares the attention over a long text among threads that would have none of it, as in Flash-Decoding.
 //!
 //! One stream has only a job for each KV head. So a step of their own computes the results of such a job's
-//! [spans](crate::kernels::attention::Spans), in pieces. The job adds those up, and computes only its last spans.
+//! [spans](crate::kernels::attention::Spans), in pieces. The job adds those up, and computes only its last span.
 
 use std::ops::Range;
 
@@ -42,7 +42,7 @@ pub(super) fn cut(
         if threads == 1 || cost(job) <= share / LEAST_JOBS_PER_THREAD {
             continue;
         }
-        let starts = early_spans(&runs[job.run]);
+        let starts = span_starts(&runs[job.run]);
         let (spans, each) = (starts.len() - 1, queries(job) * span_cells(shape.head_width / GROUP));
         // The job would only wait for a single piece.
         if spans < 2 || used + spans * each > MOST_CELLS {
@@ -60,15 +60,8 @@ pub(super) fn cut(
     pieces
 }
 
-/// Where each span begins among a run's blocks, up to the first that its jobs write to, or else the last.
-fn early_spans(Run { visibility, writes, .. }: &Run) -> Vec<usize> {
-    let (mut starts, mut start) = (Vec::new(), 0);
-    for span in visibility.blocks.chunk_by(|left, right| left.1 == right.1) {
-        starts.push(start);
-        start += span.len();
-        if span.iter().any(|&(block, _)| writes.iter().any(|write| write.block == block)) {
-            break;
-        }
-    }
-    starts
+/// Where each span begins among a run's blocks.
+fn span_starts(run: &Run) -> Vec<usize> {
+    let blocks = &run.visibility.blocks;
+    (0..blocks.len()).filter(|&it| it == 0 || blocks[it - 1].1 != blocks[it].1).collect()
 }

@@ -1,4 +1,4 @@
-//! Cuts a micro-batch's attention into jobs, and decides which of them store keys and values.
+//! Cuts a micro-batch's attention into jobs.
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
@@ -25,8 +25,6 @@ const SMALL_JOBS_PER_THREAD: usize = 32;
 pub(super) struct Run {
     pub(super) tokens: Range<usize>,
     pub(super) visibility: Visibility,
-    /// The writes to blocks that it alone sees.
-    pub(super) writes: Vec<Write>,
 }
 
 /// All the queries that a run has for some KV heads.
@@ -45,7 +43,7 @@ pub(super) struct Write {
     pub(super) tokens: Vec<usize>,
 }
 
-/// Cuts a batch into runs, which have no visibility or writes yet, and into jobs.
+/// Cuts a batch into runs, which have no visibility yet, and into jobs.
 pub(super) fn divide(
     batch: &[Input],
     shape: &AttentionShape,
@@ -61,7 +59,7 @@ pub(super) fn divide(
         let (first_run, first) = (runs.len(), runs.last().map_or(0, |run| run.tokens.end));
         for run in even_ranges(sequence.len(), longest_run) {
             let tokens = first + run.start..first + run.end;
-            runs.push(Run { tokens, visibility: Visibility::default(), writes: Vec::new() });
+            runs.push(Run { tokens, visibility: Visibility::default() });
         }
         let run = sequence.len().min(longest_run);
         let context = sequence[sequence.len() - 1].position() + BLOCK_TOKENS;
@@ -79,23 +77,11 @@ pub(super) fn divide(
     (runs, jobs)
 }
 
-/// Gives each run the writes to the blocks that it alone sees. Returns all the blocks that are seen, and
-/// the other writes.
-pub(super) fn assign_writes(batch: &[Input], runs: &mut [Run]) -> (Vec<Block>, Vec<Write>) {
-    let mut sole_readers = BTreeMap::new();
-    for (index, run) in runs.iter().enumerate() {
-        for &(block, _) in &run.visibility.blocks {
-            sole_readers.entry(block).or_insert(Some(index)).take_if(|reader| *reader != index);
-        }
-    }
-    let (mut writers, mut shared) = (BTreeMap::<Block, Vec<usize>>::new(), Vec::new());
+/// What a batch writes to each block, in ascending order of the blocks.
+pub(super) fn writes(batch: &[Input]) -> Vec<Write> {
+    let mut writers = BTreeMap::<Block, Vec<usize>>::new();
     for (token, input) in batch.iter().enumerate() {
         writers.entry(input.slot().block).or_default().push(token);
     }
-    // A token sees its own block, so a sole reader has all the tokens that are written there.
-    for (block, tokens) in writers {
-        let writes = sole_readers[&block].map_or(&mut shared, |run| &mut runs[run].writes);
-        writes.push(Write { block, tokens });
-    }
-    (sole_readers.into_keys().collect(), shared)
+    writers.into_iter().map(|(block, tokens)| Write { block, tokens }).collect()
 }

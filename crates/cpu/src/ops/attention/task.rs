@@ -6,12 +6,12 @@ use bumpalo::Bump;
 use bumpalo::collections::Vec as BumpVec;
 use bytemuck::cast_slice_mut;
 
-use super::runs::{Run, RunJob, Write};
+use super::runs::{Run, RunJob};
 use super::visibility::Visibility;
 use super::{AttentionPlan, AttentionStep, Projected};
 use crate::kernels::attention::{Job, MaskedBlock, Spans};
 use crate::kernels::{Floats, GROUP, elementwise, prefetch, with_instructions};
-use crate::kv_cache::{PageMut, PagesMut};
+use crate::kv_cache::{KvCache, PageMut};
 use crate::ops::rms_factor;
 
 /// A head's squares are added one after another. Doing that for this many heads at once hides the waits.
@@ -35,69 +35,51 @@ pub(super) struct Task<'a> {
 }
 
 /// A page, its KV head, and the tokens that it gets.
-type Edit<'a> = (PageMut<'a>, usize, &'a [usize]);
-
-/// `pages` has an entry for each of the `writes`, which begins with `first_head`.
-pub(super) fn edits<'a>(
-    writes: &'a [Write],
-    pages: &'a mut [PagesMut],
-    first_head: usize,
-) -> impl Iterator<Item = Edit<'a>> {
-    writes.iter().zip(pages).flat_map(move |(write, pages)| {
-        pages
-            .reborrow()
-            .each()
-            .zip(first_head..)
-            .map(|(page, head)| (page, head, &write.tokens[..]))
-    })
+pub(super) struct Edit<'a> {
+    pub(super) page: PageMut<'a>,
+    pub(super) head: usize,
+    pub(super) tokens: &'a [usize],
 }
 
 impl<'a> Task<'a> {
-    /// Runs a job. It has its `own` pages of the run's writes, and `shared` has those of all other blocks.
+    /// Runs a job. `outputs` has its part of each token's row.
     pub(super) fn run(
         &self,
         job: &RunJob,
         earlier: &[Floats],
-        shared: &[PagesMut],
-        own: &mut [PagesMut],
+        cache: &KvCache,
         outputs: &mut [&mut [Floats]],
     ) {
-        let Self { plan, memory, .. } = *self;
-        let (run, kv_heads) = (&plan.runs[job.run], &job.kv_heads);
-        self.store(&mut BumpVec::from_iter_in(edits(&run.writes, own, kv_heads.start), memory));
-
-        let blocks = job.first_block..run.visibility.blocks.len();
-        let (queries, heads) = self.attend(job, blocks, [shared, own], Spans::AddedTo(earlier));
+        let plan = self.plan;
+        let blocks = job.first_block..plan.runs[job.run].visibility.blocks.len();
+        let (queries, heads) = self.attend(job, blocks, cache, Spans::AddedTo(earlier));
         if self.step.heads.is_gated {
             let gates = queries.iter().flat_map(|&head| self.cells(Part::Gate, head));
             elementwise::sigmoid_gate(plan.backend.instructions, gates, heads);
         }
 
-        let each = outputs.len() / kv_heads.len();
-        let mut results = heads.chunks(each);
-        for outputs in outputs.chunks_mut(each) {
-            for (token, results) in (0..run.tokens.len()).zip(&mut results) {
-                outputs.iter_mut().zip(results).for_each(|(cells, it)| cells[token] = *it);
+        let each = outputs[0].len() / job.kv_heads.len();
+        for (kv_head, results) in heads.chunks(outputs.len() * each).enumerate() {
+            for (row, results) in outputs.iter_mut().zip(results.chunks(each)) {
+                row[kv_head * each..][..each].copy_from_slice(results);
             }
         }
     }
 
     pub(super) fn store(&self, edits: &mut [Edit]) {
-        if self.step.heads.projected == Projected::Nothing {
-            return;
-        }
         let (backend, groups) = (self.plan.backend, self.plan.shape.head_width / GROUP);
         let (set, precision) = (backend.instructions, self.plan.shape.precision);
         let [key, value] = [(); 2].map(|()| self.memory.alloc_slice_fill_default(groups));
-        for &(_, head, tokens) in &*edits {
+        for &Edit { head, tokens, .. } in &*edits {
             for &token in tokens {
                 let cells = [Part::Key, Part::Value].map(|part| self.cells(part, [token, head]));
                 cells.into_iter().flatten().for_each(prefetch);
             }
         }
+        edits[0].page.prefetch();
         for index in 0..edits.len() {
-            edits.get(index + 1).inspect(|(next, ..)| next.prefetch());
-            let (page, head, tokens) = &mut edits[index];
+            edits.get(index + 1).inspect(|next| next.page.prefetch());
+            let Edit { page, head, tokens } = &mut edits[index];
             page.edit(|[keys, values]| {
                 for &token in *tokens {
                     self.read_heads(Part::Key, &[[token, *head]], key);
@@ -140,7 +122,7 @@ impl<'a> Task<'a> {
         &self,
         RunJob { run, kv_heads, .. }: &RunJob,
         blocks: Range<usize>,
-        [shared, own]: [&[PagesMut]; 2],
+        cache: &KvCache,
         spans: Spans,
     ) -> (&'a [[usize; 2]], &'a mut [Floats]) {
         let (plan, backend, memory) = (self.plan, self.plan.backend, self.memory);
@@ -148,12 +130,8 @@ impl<'a> Task<'a> {
         let Visibility { blocks: seen, masks } = &run.visibility;
         let masks = masks.chunks(masks.len() / seen.len()).skip(blocks.start);
         let blocks = &seen[blocks];
-        let pages = &*memory.alloc_slice_fill_iter(blocks.iter().map(|&(block, _)| {
-            match run.writes.iter().position(|write| write.block == block) {
-                Some(write) => own[write].get(0..kv_heads.len()),
-                None => shared[plan.index(block)].get(kv_heads.clone()),
-            }
-        }));
+        let pages = |&(block, _): &_| cache.pages(block, self.step.layer, kv_heads.clone());
+        let pages = &*memory.alloc_slice_fill_iter(blocks.iter().map(pages));
         pages.iter().for_each(|pages| pages.prefetch_checksums());
         let (queries, kv_heads) = (self.queries(run, kv_heads.clone()), kv_heads.len());
         let heads = self.read_queries(queries);
