@@ -63,7 +63,6 @@ pub(super) fn exponentiate<S: Instructions>(
 
 /// Does that for `N` vectors at a time, whose chains of operations a processor can overlap.
 #[inline(always)]
-#[expect(clippy::needless_range_loop, reason = "constant indices keep the vectors in registers")]
 fn exponentiate_by<S: Simd, const N: usize>(
     [scale, ceiling]: [f32; 2],
     scores: &mut [[[f32; 16]; N]],
@@ -88,7 +87,6 @@ fn exponentiate_by<S: Simd, const N: usize>(
 
 /// `2^x` to five digits, for each `x`, which is at most zero. NaN stays NaN.
 #[inline(always)]
-#[expect(clippy::needless_range_loop, reason = "constant indices keep the vectors in registers")]
 fn exp2<S: Simd, const N: usize>(x: [f32x16<S>; N]) -> [f32x16<S>; N] {
     const BIASED: f32 = ROUNDER + 127.0;
     let simd = x[0].simd;
