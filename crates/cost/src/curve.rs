@@ -5,6 +5,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+/// A machine that drifts reaches a new speed after this many passes.
+const DRIFT_PASSES: u64 = 100;
+
 /// The time of a pass by its size, at one typical length of context.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Curve {
@@ -18,6 +21,12 @@ pub struct Curve {
     context_token: Duration,
     /// The greatest share by which one pass is quicker or slower than the curve says.
     noise: f64,
+    /// The greatest share by which the machine's speed wanders, over many passes.
+    #[serde(skip)]
+    drift: f64,
+    /// Fixes the noise and the drift.
+    #[serde(skip)]
+    seed: u64,
 }
 
 impl Curve {
@@ -38,6 +47,8 @@ impl Curve {
             prompt_weight: 1.0,
             context_token: Duration::ZERO,
             noise: 0.0,
+            drift: 0.0,
+            seed: 0,
         }
     }
 
@@ -51,10 +62,23 @@ impl Curve {
         Self { noise, ..self }
     }
 
+    /// The same curve, for a machine whose speed wanders by up to this share in either direction.
+    pub fn with_drift(self, drift: f64) -> Self {
+        Self { drift, ..self }
+    }
+
+    /// The same curve, with another sequence of noise and drift.
+    pub fn with_seed(self, seed: u64) -> Self {
+        Self { seed, ..self }
+    }
+
     /// What a model's `number`th pass takes, if its tokens usually take `tokens` and `context` are cached.
     pub(crate) fn imitate(&self, number: u64, tokens: Duration, context: usize) -> Duration {
-        let luck = model::noise::hash(0, number).cast_signed() as f64 / i64::MAX as f64;
-        (tokens + self.context_token * context as u32).mul_f64(1.0 + self.noise * luck)
+        let luck = |seed, at| model::noise::hash(seed, at).cast_signed() as f64 / i64::MAX as f64;
+        let [from, to] = [0, 1].map(|next| luck(!self.seed, number / DRIFT_PASSES + next));
+        let wander = from + (to - from) * (number % DRIFT_PASSES) as f64 / DRIFT_PASSES as f64;
+        let factor = (1.0 + self.noise * luck(self.seed, number)) * (1.0 + self.drift * wander);
+        (tokens + self.context_token * context as u32).mul_f64(factor)
     }
 
     /// Learns what draft tokens cost from a large pass that had some.

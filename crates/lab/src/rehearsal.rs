@@ -147,8 +147,7 @@ impl Rehearsal {
     }
 
     fn anchor(&self, index: usize) -> Anchor {
-        let policy = Policy { privacy: self.requests.privacy, ..self.policy.clone() };
-        let mut anchor = Anchor::new(policy, self.cost, self.measured.as_deref(), self.seed);
+        let mut anchor = Anchor::new(self, index);
         anchor.engine.set_ticket_key(TicketKey([index as u8; 32]));
         anchor
     }
