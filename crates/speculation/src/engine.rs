@@ -249,6 +249,7 @@ impl Engine {
 
     /// Advances peers' probes, decides whether peers are of use, and decays the running averages. Call it a few times a second.
     pub fn tidy(&mut self, now: Instant) {
+        self.peers.rank_for(self.scheduler.small_batch());
         self.peers.run_probes(self.scheduler.shortest_pass(), now);
         self.review_cap(now);
         self.speed_up.fade(now - self.last_tidied.replace(now).unwrap_or(now));

@@ -304,7 +304,6 @@ impl Peers {
 
     /// Fails the probes that have run out of time, and begins those for which there is room.
     pub(crate) fn run_probes(&mut self, shortest_pass: Duration, now: Instant) {
-        self.pool.shortest_pass = shortest_pass.into();
         self.prober.end_overdue(shortest_pass, &mut self.pool, now);
         self.prober.recheck(&mut self.pool, now);
         self.prober.begin(&mut self.pool, now);
@@ -349,6 +348,11 @@ impl Peers {
             self.pool.remove(peer);
         }
         tickets
+    }
+
+    /// Notes how long a pass of [`RANKING_STREAMS`](constants::assignment::RANKING_STREAMS) takes.
+    pub(crate) fn rank_for(&mut self, small_batch: Duration) {
+        self.pool.small_batch = small_batch.into();
     }
 
     pub(crate) fn set_ticket_key(&mut self, key: TicketKey) {

@@ -28,8 +28,11 @@ pub(crate) mod assignment {
     pub(crate) const WORTH_CHANGING: f32 = 1.1;
     /// Chosen. Idle peers are ranked by what they would add to passes of this length.
     pub(crate) const RANKING_PASS: Seconds = Seconds(0.04);
-    /// Chosen. Or to passes this many times as long as the model's shortest, if that is longer. A slow
-    /// model can use peers that would add nothing to a quick one.
+    /// Chosen. Or to a pass of this many streams with their drafts, if that is longer. A slow model can use
+    /// peers that would add nothing to a quick one. Its shortest pass does not show that, since a mixture of
+    /// experts takes a single token six times as fast as a small batch.
+    pub(crate) const RANKING_STREAMS: usize = 16;
+    /// Measured. Drafts make such a pass about this many times as long.
     pub(crate) const RANKING_STRETCH: f32 = 1.5;
     /// Chosen. They are ranked for a reply that lasts this many passes.
     pub(crate) const RANKING_REPLY_PASSES: f32 = 12.5;

@@ -37,8 +37,8 @@ pub(super) struct Pool {
     pub(super) reading_limit: ReadingLimit,
     pub(super) pause: Pause,
     windows: WindowCosts,
-    /// How long the anchor's model takes over a single token.
-    pub(super) shortest_pass: Seconds,
+    /// How long the anchor's model takes over the small batch for which peers are ranked.
+    pub(super) small_batch: Seconds,
     /// The model has every core, so each message to or from a peer holds up the running pass.
     pub(super) messages_interrupt: bool,
     /// The last number that was given out to order a queue.

@@ -57,7 +57,7 @@ impl Pool {
     /// add to each pass, in hundredths. A drafter that is slow to start counts for less. The passes
     /// are of a fixed length, so that ranks do not change with the load.
     pub(in crate::peers) fn rank(&self, id: PeerId) -> u32 {
-        let pass = RANKING_PASS.max(self.shortest_pass * RANKING_STRETCH);
+        let pass = RANKING_PASS.max(self.small_batch * RANKING_STRETCH);
         let reply = pass * RANKING_REPLY_PASSES;
         let ranks = self.peer(id).models.usable().iter().map(|model| {
             let slot = Slot { drafter: model.id, lane: 0 };
