@@ -182,9 +182,9 @@ impl Run {
     }
 
     fn maintain(&mut self, now: Instant) {
-        for (id, Anchor { engine, .. }) in (0..).map(AnchorId).zip(&mut self.anchors) {
-            engine.tidy(now);
-            self.ledger.hear_of_peers(id, engine.load(), engine.peer_supply());
+        for (id, anchor) in (0..).map(AnchorId).zip(&mut self.anchors) {
+            anchor.engine.tidy(now);
+            self.ledger.hear_of_peers(id, anchor.load(), anchor.engine.peer_supply());
         }
         self.ledger.decide(now - std::mem::replace(&mut self.last_round, now));
         self.peers.balance(&self.ledger.peer_shares(), &mut self.anchors, &mut self.events, now);
@@ -206,7 +206,7 @@ impl Run {
             }
         }
         self.counts += progress.counts;
-        self.ledger.hear(AnchorId(index as u32), anchor.engine.load(), progress.verified.clone());
+        self.ledger.hear(AnchorId(index as u32), anchor.load(), progress.verified.clone());
         for verified in progress.verified {
             self.clients.receive(verified, &mut self.events, now);
         }

@@ -6,57 +6,67 @@
 use std::time::{Duration, Instant};
 
 use protocol::MeanPass;
-use speculation::TokenCounts;
+
+use crate::TokenCounts;
 
 /// The mean covers about this much time in passes. One stall of half a second then changes it by
 /// an eighth, and a lasting change shows within a few seconds.
 const MEMORY: Duration = Duration::from_secs(4);
+/// It covers at least this many passes. The mean of fewer is mostly noise.
+const LEAST_PASSES: f32 = 32.0;
 /// How long a slow anchor stays idle before it times an empty pass, in seconds and in passes.
 const IDLE_TIME: Duration = Duration::from_secs(1);
 const IDLE_PASSES: f32 = 10.0;
 
-pub(super) struct SpeedMeter {
-    /// What the ledger last made of the reports. See [`ledger::Ledger::slowness`].
-    pub(super) slowness: f64,
+/// The mean size and time of an anchor's recent passes.
+#[derive(Debug)]
+pub struct SpeedMeter {
+    /// What the ledger last made of the reports. It is 1 for the fastest anchor.
+    pub slowness: f64,
     mean: MeanPass,
     passes: u32,
     last_timed: Instant,
 }
 
 impl SpeedMeter {
-    pub(super) fn new(now: Instant) -> Self {
+    /// No pass has been timed yet.
+    pub fn new(now: Instant) -> Self {
         Self { slowness: 1.0, mean: MeanPass::default(), passes: 0, last_timed: now }
     }
 
-    pub(super) fn mean(&self) -> MeanPass {
+    /// What the ledger is told.
+    pub fn mean(&self) -> MeanPass {
         self.mean
     }
 
-    pub(super) fn record(&mut self, counts: &TokenCounts, time: Duration, now: Instant) {
+    /// Adds a pass that ran for streams.
+    pub fn record(&mut self, counts: &TokenCounts, time: Duration, now: Instant) {
         let tokens = counts.prompt + counts.decode + counts.draft_accepted + counts.draft_rejected;
         // A pass that was cancelled has no tokens.
         if tokens > 0 {
             let (tokens, context_tokens) = (tokens as f32, counts.context as f32);
             let pass = MeanPass { seconds: time.as_secs_f32(), tokens, context_tokens };
-            self.add(pass, self.mean.seconds, now);
+            let memory = MEMORY.as_secs_f32();
+            self.add(pass, (self.mean.seconds / memory).min(LEAST_PASSES.recip()), now);
         }
     }
 
-    pub(super) fn record_empty(&mut self, time: Duration, now: Instant) {
+    /// Adds a pass that ran only to be timed.
+    pub fn record_empty(&mut self, time: Duration, now: Instant) {
         let pass = MeanPass { seconds: time.as_secs_f32(), tokens: 1.0, context_tokens: 0.0 };
-        self.add(pass, (now - self.last_timed).as_secs_f32(), now);
+        self.add(pass, (now - self.last_timed).div_duration_f32(MEMORY), now);
     }
 
     /// Whether an anchor that has nothing to do should time an empty pass.
-    pub(super) fn is_stale(&self, now: Instant) -> bool {
+    pub fn is_stale(&self, now: Instant) -> bool {
         let wait = IDLE_TIME.max(Duration::from_secs_f32(IDLE_PASSES * self.mean.seconds));
         self.passes == 0 || (self.slowness > 1.0 && now >= self.last_timed + wait)
     }
 
-    /// Adds a pass that stands for `seconds` of the anchor's time.
-    fn add(&mut self, pass: MeanPass, seconds: f32, now: Instant) {
+    /// Adds a pass that makes up this `share` of the mean, or more if there have been few.
+    fn add(&mut self, pass: MeanPass, share: f32, now: Instant) {
         (self.passes, self.last_timed) = (self.passes.saturating_add(1), now);
-        let weight = (seconds / MEMORY.as_secs_f32()).clamp(1.0 / self.passes as f32, 1.0);
+        let weight = share.clamp(1.0 / self.passes as f32, 1.0);
         let blend = |mean: f32, new: f32| mean + weight * (new - mean);
         self.mean = MeanPass {
             seconds: blend(self.mean.seconds, pass.seconds),
@@ -84,6 +94,12 @@ mod tests {
     fn one_stall_hardly_shows_and_a_lasting_slowdown_shows_within_ten_seconds() {
         assert!(mean_after([50; 200].into_iter().chain([450])) < 56.0);
         assert!(mean_after([50; 200].into_iter().chain([250; 40])) > 175.0);
+    }
+
+    #[test]
+    fn one_disturbed_pass_hardly_shows_where_a_few_passes_fill_seconds() {
+        assert!(mean_after([500; 100].into_iter().chain([1_000])) < 520.0);
+        assert!(mean_after([500; 100].into_iter().chain([2_500; 5])) > 750.0);
     }
 
     #[test]
