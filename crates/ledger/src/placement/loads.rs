@@ -7,6 +7,7 @@ use protocol::{AccountId, AnchorId, LoadReport, PeerSupply, Privacy};
 
 use super::prefix_index::PrefixIndex;
 use super::sites::largest_site;
+use super::slowness;
 use crate::StreamRequest;
 use crate::decision::Destination;
 use crate::state::{Anchor, Owned, Running, State, Sum};
@@ -18,6 +19,7 @@ const UNMEASURED: Speeds = Speeds {
     import_per_s: 200_000.0,
     token_s: 0.0,
     pass_cost: 350.0,
+    bend: 0.0,
     context_cost: 0.002,
 };
 
@@ -49,6 +51,8 @@ pub(super) struct Speeds {
     pub token_s: f64,
     /// As in [`LoadReport::pass_cost`].
     pub pass_cost: f64,
+    /// See [`slowness::bend`].
+    pub bend: f64,
     /// As in [`LoadReport::context_token_cost`].
     pub context_cost: f64,
 }
@@ -366,6 +370,7 @@ impl Speeds {
             import_per_s: median(|it| it.import_tokens_per_s, UNMEASURED.import_per_s),
             token_s: median(|it| it.token_s, UNMEASURED.token_s),
             pass_cost: median(|it| it.pass_cost, UNMEASURED.pass_cost),
+            bend: slowness::bend(state.anchors().iter().map(|anchor| &anchor.load.report)),
             context_cost: median(|it| it.context_token_cost, UNMEASURED.context_cost),
         }
     }

@@ -54,6 +54,31 @@ fn neither_more_work_nor_a_little_noise_makes_an_anchor_count_as_slow() {
     assert_eq!(cluster.slowness(), [1.0; 3]);
 }
 
+/// The anchors' slowness, if each has run a mixture's passes of these many tokens, so many times as slowly.
+fn slowness_with_a_mixture(passes: [(f32, f32); 3]) -> Vec<f64> {
+    let mut cluster = Cluster::measured();
+    for (anchor, (tokens, slowdown)) in (0..).zip(passes) {
+        // A single token takes 40 ms. From 32 tokens on, a pass takes 220 ms and 2.7 ms for each.
+        let (seconds, token_s) = (slowdown * (0.22 + 0.0027 * tokens), slowdown * 0.0027);
+        let recent_pass = MeanPass { seconds, tokens, context_tokens: 0.0 };
+        let report = LoadReport { recent_pass, token_s, pass_cost: 15.0, ..MEASURED };
+        cluster.drafting.insert(AnchorId(anchor), (report, PeerSupply::default()));
+        cluster.send(anchor, |_| {});
+    }
+    cluster.slowness()
+}
+
+#[test]
+fn a_mixtures_anchor_does_not_seem_slow_for_having_fewer_streams() {
+    assert_eq!(slowness_with_a_mixture([(140.0, 1.0), (100.0, 1.0), (50.0, 1.0)]), [1.0; 3]);
+}
+
+#[test]
+fn an_anchor_that_is_a_tenth_slower_at_a_like_load_is_noticed() {
+    let slowness = slowness_with_a_mixture([(120.0, 1.0), (100.0, 1.1), (80.0, 1.2)]);
+    assert_eq!(slowness, [1.0, 1.1, 1.2]);
+}
+
 #[test]
 fn an_anchor_of_a_fifth_of_the_speed_gets_no_streams_and_no_peers() {
     let mut cluster = peak_with_a_slow_anchor(5.0);
