@@ -216,7 +216,8 @@ fn an_anchor_that_has_gone_on_drafting_beside_peers_expects_to_again() {
         if !is_drafted_for {
             rig.own.score(&old, &tokens("a"));
         }
-        (0..100).for_each(|_| rig.passes.end_round(&[with_peer(&old), need(&new)], &mut rig.own));
+        (0..100)
+            .for_each(|_| rig.passes.end_round(&[with_peer(&old), need(&new)], true, &mut rig.own));
         rig.passes.passes_of_use(&with_peer(&new))
     };
     assert_eq!(passes_after(false), 1.0);
@@ -279,8 +280,23 @@ fn drafting_beside_peers_is_measured_only_on_the_streams_that_have_one() {
     [&drafted, &left, &alone].iter().for_each(|it| rig.own.add_step(it, "", &[('a', 0.8)]));
     rig.own.score(&left, &tokens("a"));
     let needs = [with_peer(&drafted), with_peer(&left), need(&alone)];
-    (0..300).for_each(|_| rig.passes.end_round(&needs, &mut rig.own));
+    (0..300).for_each(|_| rig.passes.end_round(&needs, true, &mut rig.own));
     assert_near(rig.passes.beside_peers, 0.5);
+}
+
+#[test]
+fn a_peers_missing_draft_is_a_need_only_if_a_draft_pass_could_repay_its_cost() {
+    let stream = stream(0, 4_000);
+    let needs = [Need { offers: offers(&[]), ..with_peer(&stream) }];
+    let beside_peers = |rate| {
+        let mut rig = Rig::new();
+        assert!(
+            rig.plan(&needs, Prices { rate, ..PRICES }).is_empty(),
+            "the text is too long to read"
+        );
+        rig.passes.beside_peers
+    };
+    assert_eq!([250.0, 1_000.0].map(beside_peers), [SMOOTHING, 0.0]);
 }
 
 #[test]
