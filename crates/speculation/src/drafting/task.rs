@@ -20,12 +20,9 @@ const WIDTH_IN_TEAM: usize = 8;
 /// A leaf's value is multiplied by this for each level of depth, since there will be time to extend
 /// a deep leaf later.
 const DEPTH_DISCOUNT: f32 = 0.95;
-/// A peer that drafts alone ignores any choice or leaf that is less likely than this, since it has
-/// no time for them.
-const NEGLIGIBLE: f32 = 0.02;
-/// A member of a team ignores any choice that is less likely than this. It is lower than for a lone
-/// peer, because other members may have time for unlikely branches.
-const NEGLIGIBLE_TO_A_TEAM: f32 = 0.004;
+/// A peer ignores any choice or leaf that is less likely than this. The likeliest leaves come first, so the
+/// unlikely ones take only spare time. After a token that no leaf foresaw, a stream has a pass with no draft.
+const NEGLIGIBLE: f32 = 0.004;
 /// Each message interrupts a CPU anchor's pass. So once a peer has sent the draft that it was told to
 /// hold, it sends another only for a step that the next pass may well verify: one that is no deeper, and
 /// no less likely, than these.
@@ -296,14 +293,11 @@ impl Task {
     }
 
     pub(super) fn end_step(&mut self, calibration: &Calibration) {
-        let floor = match self.orders.shape {
-            Shape::Chain => NEGLIGIBLE_TO_A_TEAM,
-            Shape::Tree => NEGLIGIBLE,
-        };
         for mut step in std::mem::take(&mut self.running) {
             let Some(leaf) = self.tree.find(&step.path) else { continue };
             step.choices.truncate(self.choices);
-            let unlikely = step.choices.iter().skip(1).position(|choice| choice.confidence < floor);
+            let unlikely =
+                step.choices.iter().skip(1).position(|choice| choice.confidence < NEGLIGIBLE);
             step.choices.truncate(unlikely.map_or(usize::MAX, |others| others + 1));
             let mut unclaimed = 1.0_f32;
             for (rank, choice) in step.choices.iter().enumerate() {

@@ -191,10 +191,10 @@ impl DraftJob {
         Job::Renew { version: Position::after(text), tokens, orders, breadth }
     }
 
-    /// How many of a step's choices are taken. Only a team has time for the unlikely ones, and a lone liar
-    /// could use them to make its tree look more promising than an honest peer's.
+    /// How many of a step's choices are taken. A lone peer must first deliver a right token, since a liar
+    /// could use the unlikely ones to make its tree look more promising than an honest peer's.
     pub(super) fn choices(&self) -> usize {
-        if self.own.is_some() { USUAL_CHOICES } else { MAX_CHOICES }
+        if self.own.is_some() && !self.has_delivered { USUAL_CHOICES } else { MAX_CHOICES }
     }
 
     /// The orders for a peer that drafts alone: draft a tree, and send it in time for the next

@@ -145,6 +145,17 @@ fn idle_peers_rank_by_their_speed_and_by_how_soon_they_can_start() {
 }
 
 #[test]
+fn a_peer_that_is_too_slow_for_a_quick_model_counts_as_drafting_power_beside_a_slow_one() {
+    let power = |small_batch: Seconds| {
+        let mut scene = Scene::new(0);
+        scene.peers.rank_for(small_batch.duration());
+        scene.add_proven(TOO_SLOW);
+        scene.peers.supply().drafting_power
+    };
+    assert!(power(ms(20.0)) == 0.0 && power(ms(240.0)) > 0.5, "{}", power(ms(240.0)));
+}
+
+#[test]
 fn the_operator_sees_what_a_join_tokens_peers_have_read_and_delivered() {
     let mut scene = Scene::new(2);
     let (good, gone, second_reader) = (scene.hire(0), scene.hire(1), scene.hire(1));

@@ -1,5 +1,7 @@
 //! What a peer that drafts alone is told, and what is taken from it.
 
+use protocol::drafting::{MAX_CHOICES, USUAL_CHOICES};
+
 use super::*;
 
 #[test]
@@ -115,4 +117,19 @@ fn a_pass_is_planned_from_the_tail_of_a_tree_that_has_not_been_scored_yet() {
     assert_eq!(scene.peer(peer).conduct.served, served + 1, "a draft has it scored first");
     let own = scene.job(peer).own.as_ref().unwrap();
     assert_eq!(["b", "bc"].map(|path| own.was_planned(&tokens(path))), [true, false]);
+}
+
+#[test]
+fn a_lone_peer_may_offer_unlikely_choices_once_it_has_delivered_a_right_token() {
+    let mut scene = Scene::new(1);
+    let peer = scene.hire(0);
+    let mut choices_after = |text| {
+        scene.draft(peer, &[("", "a")]);
+        scene.pass(0, text);
+        let Some(Job::Renew { breadth, .. }) = scene.last_message(peer) else {
+            panic!("no orders")
+        };
+        usize::from(breadth.choices)
+    };
+    assert_eq!(["x", "ab"].map(&mut choices_after), [USUAL_CHOICES, MAX_CHOICES]);
 }
