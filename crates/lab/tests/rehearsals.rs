@@ -382,11 +382,9 @@ fn peers_that_favour_one_anchor_draw_no_queue_of_200_clients_to_it() {
     assert_no_queue_where_the_peers_are(200, 1_000, 1);
 }
 
-/// Bug 1571.
 #[test]
-#[should_panic(expected = "prompts queued on the anchor with the peers")]
-fn nor_do_they_draw_such_a_queue_with_another_seed() {
-    assert_no_queue_where_the_peers_are(200, 1_000, 2);
+fn nor_do_they_draw_such_a_queue_with_other_seeds() {
+    (2..=5).for_each(|seed| assert_no_queue_where_the_peers_are(200, 1_000, seed));
 }
 
 #[test]

@@ -195,6 +195,7 @@ impl Plan<'_> {
                 tpot: self.tpot(anchor, holding, all_prefill),
                 slowness: anchor.slowness,
                 pass: self.plain_pass(anchor.holding.with(stream), all_prefill),
+                queue: self.work(Holding::default(), (anchor.backlog() + prefill) as f64),
                 streams: holding.streams,
                 speed_up: anchor.report.speed_up,
                 is_owed: self.is_owed_a_stream(id),

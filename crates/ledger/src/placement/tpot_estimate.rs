@@ -49,6 +49,8 @@ pub(super) struct Offer {
     pub tpot: f64,
     pub slowness: f64,
     pub pass: PlainPass,
+    /// The prefill that would be waiting there, with its own, as [work](Plan::work).
+    pub queue: f64,
     pub streams: u32,
     /// What the anchor has lately measured.
     pub speed_up: SpeedUp,
@@ -72,6 +74,8 @@ impl Offer {
 
 /// The anchor with the lowest estimate, and what it must prefill. A private stream prefers its `hosts`.
 /// But every stream avoids an anchor that is busier than the rest with prompts, even a host or one with good peers.
+/// That goes for the prompts that are waiting, as well as for those that have lately come. An anchor with good peers
+/// may be given only a few more than the others, and still fall further and further behind with them.
 ///
 /// An open stream also avoids one that has fallen behind. The others' quick replies bring more prompts than there
 /// would be with no peers, and the estimate would give an even share of them to an anchor that gains little.
@@ -97,9 +101,12 @@ pub(super) fn best_offer(
         whole * if hosts.is_some() { GREATEST_EXTRA_ON_A_HOST } else { GREATEST_EXTRA_PREFILL };
     let is_busy =
         |Offer { pass, .. }: &Offer| (pass.whole - whole).min(pass.prefill - prefill) > allowed;
+    let queue = mean(|it| it.queue);
+    let has_queue = |it: &Offer| it.pass.whole > whole && it.queue - queue > allowed;
     let is_no_host = |offer: &Offer| hosts.is_some_and(|hosts| !hosts.contains(&offer.anchor));
     let is_owed = |it: &Offer| it.is_owed && hosts.is_none() && f64::from(it.streams) <= streams;
-    let rank = |it: &Offer| (is_behind(it), is_busy(it), is_no_host(it), !is_owed(it));
+    let rank =
+        |it: &Offer| (has_queue(it), is_behind(it), is_busy(it), is_no_host(it), !is_owed(it));
     let best = offers
         .iter()
         .min_by(|one, other| rank(one).cmp(&rank(other)).then(one.tpot.total_cmp(&other.tpot)));
