@@ -13,6 +13,7 @@ pub(crate) struct Seconds(pub(crate) f32);
 impl Seconds {
     pub(crate) const ZERO: Self = Self(0.0);
     pub(crate) const FOREVER: Self = Self(f32::INFINITY);
+    const YEAR: Self = Self(365.0 * 86_400.0);
 
     pub(crate) fn min(self, other: Self) -> Self {
         Self(self.0.min(other.0))
@@ -27,9 +28,9 @@ impl Seconds {
         self.max(Self(1e-9))
     }
 
-    /// A negative time becomes zero.
+    /// A negative time becomes zero, and one of over a year becomes a year, which an `Instant` has room for.
     pub(crate) fn duration(self) -> Duration {
-        Duration::from_secs_f32(self.0.max(0.0))
+        Duration::from_secs_f32(self.max(Self::ZERO).min(Self::YEAR).0)
     }
 }
 
@@ -94,5 +95,19 @@ impl Div for Seconds {
 
     fn div(self, other: Self) -> f32 {
         self.0 / other.0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use super::*;
+
+    #[test]
+    fn any_estimate_can_be_added_to_the_present_time() {
+        let now = Instant::now();
+        assert!([f32::INFINITY, f32::MAX].iter().all(|&it| now + Seconds(it).duration() > now));
+        assert!([f32::NAN, -1.0].iter().all(|&it| Seconds(it).duration().is_zero()));
     }
 }
