@@ -622,12 +622,17 @@ fn peers_that_abuse_their_trust_keep_promise_4_among_a_few_clients_of_whom_half_
         fleet: Some(debtors),
         cost: Cost::load(cost).unwrap(),
         policy: Policy::default(),
-        seed: 35,
         ..alone(12, 200)
     };
-    let plain = Rehearsal { fleet: None, ..attacked.clone() };
-    let slowdown = attacked.run().tpot_ms(0.99) / plain.run().tpot_ms(0.99);
-    assert!(slowdown <= 1.2, "the peers slowed the slowest replies {slowdown:.3} times");
+    for seed in 35..100 {
+        let attacked = Rehearsal { seed, ..attacked.clone() };
+        let plain = Rehearsal { fleet: None, ..attacked.clone() };
+        let slowdown = attacked.run().tpot_ms(0.99) / plain.run().tpot_ms(0.99);
+        assert!(
+            slowdown <= 1.2,
+            "the peers slowed the slowest replies {slowdown:.3} times: {seed}"
+        );
+    }
 }
 
 /// One anchor with a mixture of experts on eight cores, whose passes vary by up to this share, and 32 clients.
@@ -658,9 +663,7 @@ fn busy_mixture(noise: f64, seed: u64) -> Rehearsal {
     }
 }
 
-/// Bug 1408.
 #[test]
-#[should_panic(expected = "noise cost the anchor most of its peers' gain")]
 fn an_anchor_whose_passes_vary_by_chance_keeps_most_of_its_peers_gain() {
     let gain = |noise, seed| {
         let mesh = busy_mixture(noise, seed);
@@ -669,7 +672,7 @@ fn an_anchor_whose_passes_vary_by_chance_keeps_most_of_its_peers_gain() {
     };
     let steady = gain(0.0, 1);
     assert!(steady > 0.05, "the peers gained only {steady:.3} on a steady machine");
-    for seed in 1..=4 {
+    for seed in 1..=8 {
         let noisy = gain(0.15, seed);
         assert!(
             noisy > steady / 2.0,

@@ -86,8 +86,6 @@ pub(crate) mod passes {
     /// Chosen. Drafts may take this many times as long as the cost model expects, and still leave
     /// every stream within promise 4. Any longer delay is blamed on the machine and not on them.
     pub(crate) const MAX_COST_ERROR: f32 = 10.0;
-    /// Chosen. For this many passes after drafts have clearly overrun, a delay within the noise is not excused.
-    pub(crate) const WARY_PASSES: u32 = 4;
     /// Chosen. The cost of a batch is known once this many passes of its size have been timed. Their mean has a
     /// quarter of one pass's noise.
     pub(crate) const PASSES_TO_TIME_A_BATCH: usize = 16;

@@ -2,7 +2,8 @@
 //!
 //! The latest passes beside working peers are compared with the latest beside none. The latter may be old, or
 //! of another size, so a difference can have other causes. But a difference that matters makes the anchor
-//! rest its peers, which soon gives it new passes to compare.
+//! rest its peers, which soon gives it new passes to compare. That verdict then stands until the peers are tried
+//! again, so it must lie beyond both the machine's noise and its usual drift.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,18 +22,17 @@ const CLEAR_ERRORS: f32 = 3.0;
 
 #[derive(Debug, Default)]
 pub(super) struct Interference {
-    /// Fitted to the passes beside no peers. It makes passes of different sizes comparable.
-    reference: CostModel,
     quiet: VecDeque<(PassShape, Seconds)>,
     busy: VecDeque<(PassShape, Seconds)>,
     /// How many quiet passes there have been since the last busy one.
     quiet_for: usize,
+    /// How many passes have run since the last of those in `quiet`, up to the last busy one.
+    gap: usize,
 }
 
 impl Interference {
     /// Takes in the passes that were run at start-up.
     pub(super) fn calibrate(&mut self, passes: &[(usize, Duration)]) {
-        self.reference.calibrate(passes);
         let shape = |tokens| PassShape { tokens, ..PassShape::ONE_TOKEN };
         self.quiet = passes.iter().map(|&(tokens, time)| (shape(tokens), time.into())).collect();
     }
@@ -42,14 +42,15 @@ impl Interference {
         self.quiet_for += 1;
         // The machine's speed drifts, so only the passes that closely follow the busy ones can be compared with them.
         if self.busy.is_empty() || self.quiet_for <= PASSES {
-            self.reference.observe(shape, time);
+            self.gap = 0;
             keep_latest(&mut self.quiet, (shape, time));
         }
     }
 
     /// Takes in a pass during which the peers worked.
     pub(super) fn add_busy(&mut self, shape: PassShape, time: Seconds) {
-        self.quiet_for = 0;
+        self.gap =
+            self.gap.saturating_add(1 + std::mem::take(&mut self.quiet_for).saturating_sub(PASSES));
         keep_latest(&mut self.busy, (shape, time));
     }
 
@@ -59,27 +60,29 @@ impl Interference {
     }
 
     /// How many times as long passes take beside working peers. It is 1 unless they are clearly longer.
-    pub(super) fn slowdown(&self) -> f32 {
-        let (Some(busy), Some(quiet)) = (self.level(&self.busy), self.level(&self.quiet)) else {
+    /// The `cost` model makes passes of different sizes comparable.
+    pub(super) fn slowdown(&self, cost: &CostModel) -> f32 {
+        let (Some(busy), Some(quiet)) = (level(&self.busy, cost), level(&self.quiet, cost)) else {
             return 1.0;
         };
-        let excess = busy.0 - quiet.0;
-        if excess > CLEAR_ERRORS * busy.1.hypot(quiet.1) { excess.exp() } else { 1.0 }
+        let drift = cost.drift_over(self.gap.max(PASSES));
+        let (excess, chance) =
+            (busy.0 - quiet.0, CLEAR_ERRORS * busy.1.hypot(quiet.1).hypot(drift));
+        // A difference that is only just clear is mostly chance, since it was looked for so often.
+        if excess > chance { (excess - chance * chance / excess).exp() } else { 1.0 }
     }
+}
 
-    /// The median of the logarithms of these passes' times over the reference's, and its standard error.
-    fn level(&self, passes: &VecDeque<(PassShape, Seconds)>) -> Option<(f32, f32)> {
-        if passes.len() < LEAST_PASSES || !self.reference.is_settled() {
-            return None;
-        }
-        let level = |&(shape, time): &(PassShape, Seconds)| {
-            (time.nonzero() / self.reference.time(shape).nonzero()).ln()
-        };
-        let mut levels = Vec::from_iter(passes.iter().map(level));
-        levels.sort_by(f32::total_cmp);
-        let [low, median, high] = [1, 2, 3].map(|quarters| levels[levels.len() * quarters / 4]);
-        Some((median, ERROR_A_RANGE * (high - low) / (levels.len() as f32).sqrt()))
+/// The median of the logarithms of these passes' times over their prices, and its standard error.
+fn level(passes: &VecDeque<(PassShape, Seconds)>, cost: &CostModel) -> Option<(f32, f32)> {
+    if passes.len() < LEAST_PASSES {
+        return None;
     }
+    let level = |&(shape, time): &(_, Seconds)| (time.nonzero() / cost.time(shape).nonzero()).ln();
+    let mut levels = Vec::from_iter(passes.iter().map(level));
+    levels.sort_by(f32::total_cmp);
+    let [low, median, high] = [1, 2, 3].map(|quarters| levels[levels.len() * quarters / 4]);
+    Some((median, ERROR_A_RANGE * (high - low) / (levels.len() as f32).sqrt()))
 }
 
 fn keep_latest<T>(passes: &mut VecDeque<T>, pass: T) {

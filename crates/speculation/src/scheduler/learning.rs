@@ -11,7 +11,7 @@ use super::outlook::Outlook;
 use super::pass_time::PassTime;
 use super::peers_gain::MeteredPass;
 use super::waste_cap::Balance;
-use crate::constants::passes::{STREAMS_TO_A_DRAFT, WARY_PASSES};
+use crate::constants::passes::STREAMS_TO_A_DRAFT;
 use crate::own_drafts::OwnDrafts;
 use crate::peers::{Effect, Peers};
 use crate::seconds::Seconds;
@@ -36,12 +36,6 @@ impl Scheduler {
         let spent = std::mem::take(&mut self.draft_passes.spent);
         let mut time =
             PassTime::new(counts, elapsed.into(), spent, &self.cost, self.usual.per_token());
-        let is_wary = self.wary_passes > 0;
-        self.wary_passes =
-            if time.has_overrun() { WARY_PASSES } else { self.wary_passes.saturating_sub(1) };
-        if is_wary {
-            time.blame_drafts_for_noise(counts, &self.cost);
-        }
         if !self.timed_batches.cover(counts) {
             time.assume_costly_drafts(counts, &self.cost);
         }

@@ -105,19 +105,6 @@ impl PassTime {
         self.overrun = most - self.drafts_expected;
     }
 
-    /// Whether its drafts were blamed for more than their price.
-    pub(super) fn has_overrun(&self) -> bool {
-        self.overrun > Seconds::ZERO
-    }
-
-    /// Takes even a delay that could be noise from the streams' reserve. Just after a clear overrun, it is more
-    /// likely that fewer drafts have overrun again.
-    pub(super) fn blame_drafts_for_noise(&mut self, counts: &TokenCounts, cost: &CostModel) {
-        let most = cost.at_risk(counts.drafts(), self.drafts_expected) * MAX_COST_ERROR;
-        let verifying = (self.elapsed - self.plain - self.prefill).min(most);
-        self.overrun = self.overrun.max(verifying - self.drafts_expected);
-    }
-
     /// What each stream in the pass is charged. It leaves out delays that the machine is blamed for.
     pub(crate) fn charged(&self) -> Seconds {
         self.baseline + self.for_own + self.for_peers

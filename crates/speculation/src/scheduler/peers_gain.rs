@@ -102,6 +102,8 @@ struct Block {
 #[derive(Debug, Default)]
 pub(crate) struct GainMeter {
     pub(super) interference: Interference,
+    /// The logarithm of what that came to at the latest review.
+    slowdown: f32,
     /// For each power of two of streams.
     errors: [Errors; LOADS],
     /// Which of those is in use.
@@ -159,6 +161,7 @@ impl GainMeter {
             self.load = load.round() as usize;
         }
         let predicted = self.predict(outlook, supply);
+        self.slowdown = self.interference.slowdown(outlook.cost).ln();
         if self.block.passes >= BLOCK_PASSES {
             self.measure(predicted, outlook.draft_model.is_some());
         }
@@ -169,6 +172,7 @@ impl GainMeter {
         };
         if self.newest_measured.take_if(|measured| *measured < oldest).is_some() {
             self.interference.forget();
+            self.slowdown = 0.0;
             self.errors.iter_mut().for_each(|errors| errors.with_peers = Mean::default());
         }
         if self.are_peers_busy {
@@ -177,7 +181,7 @@ impl GainMeter {
         let corrections = self.errors[self.load].corrections();
         let with_peers = (predicted.with_peers + corrections.with_peers).exp();
         let alone = (predicted.alone + corrections.alone).exp();
-        let (gain, slowdown) = (with_peers / alone, self.interference.slowdown());
+        let (gain, slowdown) = (with_peers / alone, self.slowdown.exp());
         let needed = self.needed_gain(gain / slowdown);
         if gain / slowdown >= needed {
             self.passes_since_gain = 0;
@@ -261,7 +265,7 @@ impl GainMeter {
             true => (predicted.alone + errors.corrections().alone, errors.alone.error()),
             false => (errors.alone.mean(), 0.0),
         };
-        self.gained.add(measured - self.interference.slowdown().ln() - alone);
+        self.gained.add(measured - self.slowdown - alone);
         self.outlook_error.add(error);
     }
 
@@ -271,7 +275,7 @@ impl GainMeter {
         (self.gained.count > 0.0).then(|| PeersGain {
             speed_up,
             margin: 2.0 * speed_up * self.gained.error().hypot(self.outlook_error.mean()),
-            slowdown: self.interference.slowdown(),
+            slowdown: self.slowdown.exp(),
             verdict: self.verdict,
         })
     }

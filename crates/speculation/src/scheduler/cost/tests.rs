@@ -42,7 +42,7 @@ fn a_fit_that_expects_passes_to_take_no_time_is_not_taken_for_a_slower_machine()
     let shape = |pass| PassShape { tokens: 300 + pass % 100, ..PassShape::ONE_TOKEN };
     let mut cost = fitted(shape, |it| 1e-3 * (it.tokens - 250) as f32);
     assert_eq!(cost.time(PassShape::ONE_TOKEN), Seconds::ZERO);
-    (0..100).for_each(|_| cost.follow_change_of_speed(1e7));
+    assert!((0..100).all(|_| cost.surprises.explain(Seconds(0.01), Seconds::ZERO).jump == 1.0));
     assert_near(cost.prefill_token().0, 1e-3);
 }
 
@@ -176,16 +176,9 @@ fn error_under_drift() -> f32 {
 
 /// A fit that does not follow drift is out by 0.7.
 #[test]
-fn a_machine_that_slows_while_passes_have_more_drafts_does_not_make_drafts_seem_dear() {
-    let error = error_under_drift();
-    assert!(error < 0.15, "{error}");
-}
-
-/// Bug 1581.
-#[test]
-#[should_panic(expected = "some drift was put down to the drafts")]
 fn drift_adds_under_a_quarter_to_what_drafts_seem_to_cost() {
-    assert!(error_under_drift() < 0.05, "some drift was put down to the drafts");
+    let error = error_under_drift();
+    assert!(error < 0.05, "some drift was put down to the drafts: {error}");
 }
 
 #[test]
