@@ -17,8 +17,6 @@ use crate::matrix::rotated::{BLOCK_LINES, Block};
 /// The most tokens whose sums fit in AVX-512's registers. With several tiles, smaller ones are a little faster.
 #[cfg(target_arch = "x86_64")]
 pub(super) const LONE_TOKENS: usize = 12;
-/// How many lines ahead of its arithmetic a lone tile moves weights from the L2 cache to the L1.
-const NEAR_LINES: usize = 16;
 
 /// The instance of `$kernel` for this many tokens, which are at most `$most`, and for whether it verifies.
 macro_rules! instance {
@@ -137,7 +135,6 @@ fn read<S: Instructions, const IS_LONE: bool, const VERIFIES: bool>(
 ) -> i32x16<S> {
     if IS_LONE {
         simd.prefetch(std::ptr::from_ref(line).wrapping_add(BLOCK_LINES));
-        simd.prefetch_near(std::ptr::from_ref(line).wrapping_add(NEAR_LINES));
     }
     if VERIFIES {
         checksum.add(line.words(simd));
@@ -147,8 +144,8 @@ fn read<S: Instructions, const IS_LONE: bool, const VERIFIES: bool>(
 
 /// One block's turn with all the tokens.
 ///
-/// Weights come from memory into the L2 cache, and only later from there into the L1. The L1 cache can wait for
-/// few lines at a time, so fetching straight into it stalls the arithmetic (journal/streaming-weights.md).
+/// Weights are fetched from memory into the L2 cache, and only later from there into the L1. On a Zen 4, fetching
+/// straight into the L1 stalls the arithmetic (journal/streaming-weights.md).
 #[derive(Clone, Copy)]
 pub(super) struct Sweep<'a> {
     pub(super) block: Block<'a>,
@@ -197,9 +194,6 @@ impl<'a> Sweep<'a> {
         for line in self.block.header {
             read::<S, IS_LONE, VERIFIES>(simd, line, checksum);
         }
-        // Another core may have the inputs. After a block's last tile come those of the next block.
-        let tiles_ahead = if IS_LONE { 1 } else { 2 };
-        let mut ahead = std::ptr::from_ref(inputs).wrapping_add(tiles_ahead).cast::<Line>();
         let mut dots = [self.offsets(simd); TOKENS];
         for (group, words) in self.block.groups::<BITS>().iter().enumerate() {
             // If the compiler knew the loop's length, it would unroll it and run out of registers.
@@ -207,9 +201,12 @@ impl<'a> Sweep<'a> {
             if !IS_LONE {
                 self.prefetch(simd);
             }
-            for _ in 0..size_of_val(inputs).div_ceil(BLOCK_GROUPS * size_of::<Line>()) {
-                simd.prefetch_near(ahead);
-                ahead = ahead.wrapping_add(1);
+            if !IS_LONE && S::IS_WIDE {
+                // Another core may have the inputs. Each group fetches a token's, two tiles ahead.
+                let ahead = inputs.as_ptr().wrapping_add(2 * TOKENS + group).cast::<Line>();
+                for line in 0..size_of::<Rounded>() / size_of::<Line>() {
+                    simd.prefetch_near(ahead.wrapping_add(line));
+                }
             }
             for (word, [low, high]) in words.iter().enumerate() {
                 let low = read::<S, IS_LONE, VERIFIES>(simd, low, checksum);
