@@ -81,7 +81,7 @@ The first three were switched between the passes of one process, on four and six
 | prefetching a line at a time with AVX-512, as AVX2 now does | about 5% slower at 48 tokens |
 | the output layer only for the draft tokens that are reached | not built. Each level of the trees would read the matrix again. We estimate 2% for the true shape, and 0.3% for the enlarged one |
 | a faster sampler | not built. Sampling every row and keeping the drafts takes 1.5% and 0.4% of the two passes, and a real pass samples fewer |
-| two halves of the batch that share the experts which both need, and overlap the rest with each other's dense steps | not built. We estimate 6% at 48 tokens with AVX2, and 15% with AVX-512 |
+| two halves of the batch that share the experts which both need, and overlap the rest with each other's dense steps | not built. We estimate 6% at 48 tokens with AVX2, and 15% with AVX-512. [A later model of it](streaming-weights.md#two-halves-that-share-their-experts) gained less |
 | Winograd's inner product | not built. AVX2 would need as many operations, and the inputs would lose precision |
 
 ## Wrong guesses
