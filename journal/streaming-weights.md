@@ -75,7 +75,16 @@ Plain builds of `passes`, without the changes to attention, also ran alternately
 
 No logit changed. The builds gave the same bytes for 629 tokens of two models, in passes of 1 to 128 tokens, and the kernels' tests compare every instruction set for 1 to 66 tokens.
 
-AVX2 shares only the adding up, the router, and the kernel for up to three tokens of 8 bits. With AVX2 on this machine, passes of 32 and 96 tokens took 1 to 2% less time, and those of one and three tokens were no slower.
+With three layers in 5 bits, the experts' step took 13% less time for 64 tokens and the same for 1 and 8. In 8 bits it took 8 to 18% less for all four sizes that we tried. Those logits are unchanged too.
+
+**AVX2 is as fast as it was.** It shares only the adding up, the router, and the kernel for up to three tokens of 8 bits. These are ms for 12 layers on 8 cores of a quiet 32-core AMD VM without AVX-512, as the median and the range of seven alternating runs.
+The last row also has AVX2's own kernels prefetch into the L2 cache. That gains nothing, so they do not.
+
+| tokens | 1 | 3 | 8 | 32 | 64 | 96 | 136 | prefill, tokens a second |
+|---|---|---|---|---|---|---|---|---|
+| before | 12.9 (11–18) | 19.3 (17–28) | 33 (30–47) | 82 (71–99) | 121 (111–142) | 160 (152–172) | 210 (202–220) | 1,051 (986–1,160) |
+| after | 12.7 (11–15) | 19.7 (17–23) | 34 (27–40) | 79 (67–93) | 121 (109–144) | 157 (146–181) | 207 (199–217) | 1,099 (909–1,125) |
+| with the L2 cache | 12.7 (11–15) | 19.5 (17–24) | 34 (28–39) | 78 (71–86) | 121 (112–134) | 159 (150–175) | 207 (201–221) | 1,107 (1,016–1,151) |
 
 ## What stands in the way
 **The aim is missed.** A pass with drafts takes 1.64 to 1.85 times its limit, where it took 1.8 to 2.1 on this machine. Passes without drafts gained too, so these changes shorten replies more than they raise the speed-up. By the plain builds' medians, each token from 32 to 136 costs 2.7 ms where it cost 3.0. By the paired passes, it costs 2.0 where it cost 2.1.
