@@ -3,12 +3,16 @@
 use std::borrow::Cow;
 use std::fmt;
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use crate::Token;
-use crate::scans::{self, vectorized};
+use crate::scans::{self, Survey, vectorized};
 
 /// The tokens that share a word of a mask.
 const GROUP: usize = u32::BITS as usize;
+/// This many tokens share a bound, which is computed with SIMD instructions. The sampler looks token by token
+/// only at the few chunks that pass it.
+pub(crate) const CHUNK: usize = 128;
 
 /// Some tokens, each with a score.
 pub type Scores = Vec<(Token, f32)>;
@@ -28,6 +32,8 @@ pub struct Logits<'a> {
     /// A word for each of those entries, with a bit for each token whose score counts.
     mask: Vec<u32>,
     listed: Cow<'a, [(Token, f32)]>,
+    /// The row is spread over much more memory than a core's caches hold, so it is swept only once.
+    survey: OnceLock<Survey>,
 }
 
 impl<'a> Logits<'a> {
@@ -38,7 +44,7 @@ impl<'a> Logits<'a> {
         if let Some(last) = mask.last_mut() {
             *last >>= tokens.next_multiple_of(GROUP) - tokens;
         }
-        Self { row, stride, tokens, mask, listed: Cow::default() }
+        Self { row, stride, tokens, mask, ..Self::default() }
     }
 
     /// The scores as the model computed them, before any was removed or replaced in its dense row.
@@ -137,9 +143,8 @@ impl<'a> Logits<'a> {
 
     /// Whether no score is NaN or infinite, as those of a damaged model can be.
     pub fn are_finite(&self) -> bool {
-        let groups = (0..self.mask.len()).map(|group| self.group(group));
         // A score that the mask leaves out does not count, but those are nearly always finite too.
-        let is_row_finite = scans::are_finite(groups)
+        let is_row_finite = self.survey().is_finite
             || self.in_groups(0..self.mask.len()).all(|(_, score)| score.is_finite());
         is_row_finite && self.listed.iter().all(|(_, score)| score.is_finite())
     }
@@ -158,10 +163,19 @@ impl<'a> Logits<'a> {
         &self.listed
     }
 
-    /// Cuts the dense row into ranges of groups that have this many tokens.
-    pub(crate) fn chunks(&self, tokens: usize) -> impl Iterator<Item = Range<usize>> {
-        let (groups, each) = (self.mask.len(), tokens / GROUP);
-        (0..groups).step_by(each).map(move |first| first..groups.min(first + each))
+    /// Cuts the dense row into ranges of groups that have a [`CHUNK`] of tokens. Each comes with its highest score.
+    pub(crate) fn chunks(&self) -> impl Iterator<Item = (Range<usize>, f32)> {
+        let words = self.mask.chunks(CHUNK / GROUP).zip(&self.survey().peaks);
+        (0..).step_by(CHUNK / GROUP).zip(words).map(|(first, (words, &peak))| {
+            let groups = first..first + words.len();
+            let is_whole = words == [u32::MAX; CHUNK / GROUP];
+            (groups.clone(), if is_whole { peak } else { self.highest_in(groups) })
+        })
+    }
+
+    fn survey(&self) -> &Survey {
+        self.survey
+            .get_or_init(|| Survey::of(self.row, self.stride, self.mask.len(), CHUNK / GROUP))
     }
 
     /// The possible tokens of some groups of the dense row.
@@ -178,7 +192,7 @@ impl<'a> Logits<'a> {
 
     /// The highest of their scores, or minus infinity if there is none.
     #[inline(always)]
-    pub(crate) fn highest_in(&self, groups: Range<usize>) -> f32 {
+    fn highest_in(&self, groups: Range<usize>) -> f32 {
         scans::highest_in_groups(groups.map(|group| (self.group(group), self.mask[group])))
     }
 

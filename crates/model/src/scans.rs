@@ -12,19 +12,36 @@ pub(crate) fn vectorized<T>(work: impl FnOnce() -> T) -> T {
     dispatch!(Level::new(), _ => work())
 }
 
-/// Whether no logit is NaN or infinite.
-pub(crate) fn are_finite<'a>(groups: impl Iterator<Item = &'a [f32; 32]>) -> bool {
-    // Compared by their bits, those have a greater magnitude than any number.
-    let largest = dispatch!(Level::new(), simd => {
-        let mut largest = i32x16::splat(simd, 0);
-        for group in groups {
-            for half in halves(simd, group) {
-                largest = largest.max(half & i32::MAX);
+/// What one sweep over a row of logits finds.
+#[derive(Clone)]
+pub(crate) struct Survey {
+    /// Whether no logit is NaN or infinite.
+    pub(crate) is_finite: bool,
+    /// The highest logit in each chunk of the row.
+    pub(crate) peaks: Vec<f32>,
+}
+
+impl Survey {
+    /// Sweeps the first `groups` of every `stride`th entry of `row`, in chunks of `each`.
+    pub(crate) fn of(row: &[[f32; 32]], stride: usize, groups: usize, each: usize) -> Self {
+        let mut peaks = Vec::with_capacity(groups.div_ceil(each));
+        // Compared by their bits, NaN and infinity have a greater magnitude than any number.
+        let largest = dispatch!(Level::new(), simd => {
+            let mut largest = i32x16::splat(simd, 0);
+            for first in (0..groups).step_by(each) {
+                let mut most = i32x16::splat(simd, rank(f32::NEG_INFINITY));
+                for group in first..groups.min(first + each) {
+                    for bits in halves(simd, &row[group * stride]) {
+                        largest = largest.max(bits & i32::MAX);
+                        most = most.max(ranks(bits));
+                    }
+                }
+                peaks.push(of_rank(most.reduce_max()));
             }
-        }
-        largest.reduce_max()
-    });
-    f32::from_bits(largest.cast_unsigned()).is_finite()
+            largest.reduce_max()
+        });
+        Self { is_finite: f32::from_bits(largest.cast_unsigned()).is_finite(), peaks }
+    }
 }
 
 /// The highest logit, or minus infinity if there is none.
@@ -47,7 +64,7 @@ pub(crate) fn highest_in_groups<'a>(groups: impl Iterator<Item = (&'a [f32; 32],
         for (group, word) in groups {
             for (bits, word) in halves(simd, group).into_iter().zip([word, word >> 16]) {
                 let is_out = (lanes & word.cast_signed()).simd_eq(0);
-                most = most.max(is_out.select(lowest, bits ^ ((bits >> 31) & i32::MAX)));
+                most = most.max(is_out.select(lowest, ranks(bits)));
             }
         }
         most.reduce_max()
@@ -69,6 +86,11 @@ fn flip(bits: i32) -> i32 {
 #[inline(always)]
 fn rank(logit: f32) -> i32 {
     flip(logit.to_bits().cast_signed())
+}
+
+#[inline(always)]
+fn ranks<S: Simd>(bits: i32x16<S>) -> i32x16<S> {
+    bits ^ ((bits >> 31) & i32::MAX)
 }
 
 #[inline(always)]

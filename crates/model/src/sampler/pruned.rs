@@ -4,13 +4,9 @@
 //! bits as the plain definition in the parent module.
 
 use super::{Sampling, best_first, keep_best};
-use crate::logits::tokens_of;
+use crate::logits::{CHUNK, tokens_of};
 use crate::scans::{highest, vectorized};
 use crate::{Logits, Scores, Token, noise};
-
-/// This many tokens share a bound, which is computed with SIMD instructions. Only the few chunks that
-/// pass it are looked at token by token.
-const CHUNK: usize = 128;
 
 /// The `count` best noisy scores among the tokens that `top_k` and `top_p` leave, best first.
 pub(super) fn draw(sampling: &Sampling, logits: &Logits, index: usize, count: usize) -> Scores {
@@ -97,8 +93,8 @@ impl Score for Noisy {
 /// The `count` tokens with the highest `score`, in no order.
 fn select(logits: &Logits, count: usize, score: impl Score) -> Scores {
     let mut leaders = Leaders { best: Scores::new(), count, threshold: f32::NEG_INFINITY };
-    for groups in logits.chunks(CHUNK) {
-        let (tokens, most) = (tokens_of(groups.clone()), logits.highest_in(groups.clone()));
+    for (groups, most) in logits.chunks() {
+        let tokens = tokens_of(groups.clone());
         if !vectorized(
             #[inline(always)]
             || score.are_below(tokens, most, leaders.threshold),
