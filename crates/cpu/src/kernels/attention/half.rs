@@ -102,7 +102,7 @@ impl<S: Instructions> Kernel<S> for Half<'_> {
             let queries: [_; QUERIES] =
                 from_fn(|query| &self.queries[(tile.first_query + query) * self.groups + group]);
             for (line, keys) in keys.iter().enumerate() {
-                simd.prefetch_near(tile.upcoming.wrapping_add(group * GROUP + line));
+                tile.upcoming.prefetch(simd, group * GROUP + line);
                 add_scaled(simd, keys, from_fn(|query| queries[query].0[line]), &mut sums);
             }
         }
@@ -144,7 +144,7 @@ impl<S: Instructions> Kernel<S> for Half<'_> {
                 sums[query] = self.sums[cell(query)].load(simd);
             }
             for (token, values) in values[..tokens].iter().enumerate() {
-                simd.prefetch_near(tile.upcoming.wrapping_add(group * GROUP + token));
+                tile.upcoming.prefetch(simd, group * GROUP + token);
                 add_scaled(simd, values, from_fn(|query| weights[query].0[token]), &mut sums);
             }
             for query in 0..QUERIES {

@@ -13,10 +13,10 @@ use fearless_simd::{f32x16, i16x32, i32x16};
 
 use super::int8_exp::{Tally, exponentiate, power_of_two};
 use super::int8_page::{Rounding, SCALE_LINES, SQUARE_LINES, Square, parts};
-use super::sweep::{Kernel, Tile, WEIGHED, highest, sweep};
+use super::sweep::{Kernel, Tile, Upcoming, WEIGHED, highest, sweep};
 use super::{Job, Spans, span_cells};
 use crate::kernels::rotation::{hadamard, hadamard_points};
-use crate::kernels::{Floats, GROUP, Instructions, Line, eight_steps};
+use crate::kernels::{Floats, GROUP, Instructions, eight_steps};
 
 /// A span is short enough that its sums fit in 32 bits. Its weights are rounded with a scale of their
 /// own, so a long text's many small weights are not lost beside one large one. Changing this changes
@@ -142,7 +142,7 @@ impl<S: Instructions> Kernel<S> for Int8<'_> {
         let Buffers { queries, softmaxes, value_scales, .. } = &mut *self.buffers;
         let (scales, squares) = parts(tile.lines);
         for line in 0..SCALE_LINES {
-            simd.prefetch_near(tile.upcoming.wrapping_add(line));
+            tile.upcoming.prefetch(simd, line);
         }
         // The values' scales are copied, since they must be used before their checksum is taken.
         if value_scales.len() <= tile.page {
@@ -152,7 +152,7 @@ impl<S: Instructions> Kernel<S> for Int8<'_> {
         for from in (0..2).step_by(halves::<S>()) {
             let mut dots = [[i32x16::splat(simd, 0); 2]; QUERIES];
             for (group, square) in squares.iter().enumerate() {
-                let upcoming = tile.upcoming.wrapping_add(SCALE_LINES + group * SQUARE_LINES);
+                let upcoming = tile.upcoming.skip(SCALE_LINES + group * SQUARE_LINES);
                 let queries = tile_of(queries, group * softmaxes.len() + tile.first_query);
                 add_dots(simd, (square, from), upcoming, queries, &mut dots);
             }
@@ -219,7 +219,7 @@ impl<S: Instructions> Kernel<S> for Int8<'_> {
                         }
                     }
                 }
-                let upcoming = tile.upcoming.wrapping_add(group * SQUARE_LINES);
+                let upcoming = tile.upcoming.skip(group * SQUARE_LINES);
                 // The compiler would otherwise copy all the weights to the stack before the first square.
                 add_dots(simd, (square, from), upcoming, black_box(weights), &mut dots);
                 for query in 0..QUERIES {
@@ -275,7 +275,7 @@ const fn halves<S: Instructions>() -> usize {
 fn add_dots<S: Instructions, const QUERIES: usize>(
     simd: S,
     (square, from): (&Square, usize),
-    upcoming: *const Line,
+    upcoming: Upcoming,
     factors: &[Pairs; QUERIES],
     dots: &mut [[i32x16<S>; 2]; QUERIES],
 ) {
@@ -289,14 +289,14 @@ fn add_dots<S: Instructions, const QUERIES: usize>(
 fn add_bytes<S: Instructions, const QUERIES: usize, const PARITY: usize>(
     simd: S,
     (square, from): (&Square, usize),
-    upcoming: *const Line,
+    upcoming: Upcoming,
     factors: &[Pairs; QUERIES],
     dots: &mut [[i32x16<S>; 2]; QUERIES],
 ) {
     let (halves, lines) = (&square[from..][..halves::<S>()], eight_steps());
     in_order!(line in lines => {
         if PARITY < halves.len() {
-            simd.prefetch_near(upcoming.wrapping_add(8 * (from + PARITY) + line));
+            upcoming.prefetch(simd, 8 * (from + PARITY) + line);
         }
         let mut columns = [i16x32::splat(simd, 0); 2];
         for (column, lines) in columns.iter_mut().zip(halves) {

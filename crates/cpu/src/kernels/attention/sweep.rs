@@ -10,7 +10,8 @@ use fearless_simd::{f32x16, mask32x16};
 use super::{Job, MaskedBlock};
 use crate::kernels::{Fletcher, Floats, Instructions, Line};
 
-/// How far ahead of the arithmetic the cache is fetched, at least.
+/// How far ahead of the arithmetic the cache is fetched into the L1 cache, at least. It comes into the L2 cache
+/// twice as far ahead.
 const PREFETCH_LINES: usize = 64;
 /// The most queries that are weighed together. One query's softmax is a chain of steps that each wait for the
 /// one before, so a kernel takes all of these through one step before it begins the next.
@@ -50,14 +51,35 @@ pub(super) struct Tile<'a> {
     /// Numbers the pages of a span by KV head first.
     pub(super) page: usize,
     pub(super) lines: &'a [Line],
-    /// Keys or values that will be read soon. The kernel prefetches a line of these for each line
-    /// that it reads, because a processor drops prefetches that come in a burst.
-    pub(super) upcoming: *const Line,
+    pub(super) upcoming: Upcoming,
     /// A bit for each token that some query sees.
     pub(super) seen: u32,
     /// Each query's scores for the page, or later its weights, at intervals of `stride`.
     pub(super) scores: &'a mut [Floats],
     pub(super) stride: usize,
+}
+
+/// Keys or values that will be read soon. A kernel prefetches a line of them for each line that it reads, because a
+/// processor drops prefetches that come in a burst.
+///
+/// They come from memory into the L2 cache, and only later into the L1, which can wait for few lines at a time.
+#[derive(Clone, Copy)]
+pub(super) struct Upcoming {
+    near: *const Line,
+    far: *const Line,
+}
+
+impl Upcoming {
+    #[inline(always)]
+    pub(super) fn skip(self, lines: usize) -> Self {
+        Self { near: self.near.wrapping_add(lines), far: self.far.wrapping_add(lines) }
+    }
+
+    #[inline(always)]
+    pub(super) fn prefetch<S: Instructions>(self, simd: S, line: usize) {
+        simd.prefetch_near(self.near.wrapping_add(line));
+        simd.prefetch(self.far.wrapping_add(line));
+    }
 }
 
 /// Takes a kernel through all of a job's blocks.
@@ -107,7 +129,7 @@ const VALUES: usize = 1;
 struct Sweep<'a> {
     /// Each page's keys and each page's values, in the order in which they will be read.
     unread: &'a [&'a [Line]],
-    /// How many of those lie between the one that is read and the one that is prefetched.
+    /// How many of those lie between the one that is read and the nearer one that is prefetched.
     ahead: usize,
     kv_heads: usize,
     checksums: &'a mut [[u64; 2]],
@@ -132,7 +154,8 @@ impl Sweep<'_> {
             let seen = masks.iter().fold(0, |seen, mask| seen | mask);
             for head in 0..self.kv_heads {
                 let (page, lines) = (head * span.len() + block, self.unread[0]);
-                let upcoming = self.unread.get(self.ahead).unwrap_or(&lines).as_ptr();
+                let later = |pages: usize| self.unread.get(pages).unwrap_or(&lines).as_ptr();
+                let upcoming = Upcoming { near: later(self.ahead), far: later(2 * self.ahead) };
                 self.unread = &self.unread[1..];
                 let mut queries = head * masks.len()..(head + 1) * masks.len();
                 while !queries.is_empty() {
