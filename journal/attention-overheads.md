@@ -50,11 +50,55 @@ Each row is the time of attention after a change, over its time before it. The f
 | AVX2, enlarged shape, `32` | 0.89 | 1.00 | |
 | AVX2, enlarged shape, `32+2` | 0.93 | 0.99 to 1.03 | |
 
+On a quieter VM that has only AVX2, the builds with and without these four changes ran alternately five times. These are whole passes in ms, as the median and the range. The ranges overlap, so they show no gain or loss by themselves.
+
+| | `1` | `32` | `32+2` |
+|---|---|---|---|
+| enlarged shape, before | 12.3 (12.1 to 14.1) | 104 (97 to 121) | 270 (259 to 297) |
+| enlarged shape, after | 13.2 (11.0 to 13.7) | 98 (94 to 112) | 263 (251 to 290) |
+| true shape with 8 layers, before | 9.9 (9.2 to 10.6) | 56 (53 to 67) | 119 (116 to 146) |
+| true shape with 8 layers, after | 9.4 (8.8 to 11.8) | 54 (51 to 63) | 117 (113 to 124) |
+
 With a vocabulary of 151,936, sampling takes 0.90 of its time for 32 rows and 0.77 for 96. With 49,152 it takes 0.99 to 1.04 for 32 rows, and 0.80 to 0.96 for 96.
 
 **The price** is in rounding attention's result, which now reads rows. It takes up to 1.19 times as long, which gives back about a twentieth of the gain. With a standard GGUF file it took 1.4 to 1.6 times as long, before a needless copy was removed, and those passes still took 0.88 to 1.00 of their time.
 
 **No logit changed.** Old and new builds gave the same hash of all logits, with draft trees and prompts, for the true shape, the enlarged one and SmolLM2-135M in Q4_0, with AVX-512 and with AVX2. The portable kernels were compared on the true shape.
+
+## Beside llama.cpp
+It was built with `GGML_NATIVE=ON` and GCC 12, from the source in llama-cpp-python 0.3.38, and given huge pages. Both programs ran all 48 layers and the whole vocabulary, with random weights, no drafts and 8 threads. "After" includes the [changes to the products](streaming-weights.md).
+
+    passes MODEL.gguf 8 450 1 8 32
+    GLIBC_TUNABLES=glibc.malloc.hugetlb=1 llama-batched-bench -m FILE -t 8 -tb 8 -c 16384 -fa on -pps -npp 446 -ntg 8 -npl 1,8,32
+
+| round | program | 1 stream, ms | 8 streams | 32 streams | prefill, tokens a second |
+|---|---|---|---|---|---|
+| 1 | draftmesh, before | 28.7 | 84 | 186 | 462 |
+| 1 | llama.cpp, Q4_0 | 44.0 | 190 | 650 | 84 |
+| 1 | llama.cpp, Q4_0, no flash attention | 46.6 | 242 | 790 | 64 |
+| 2 | draftmesh, before | 33.3 | 110 | 228 | 385 |
+| 2 | llama.cpp, Q4_K_M | 50.1 | 283 | 782 | 62 |
+| 2 | llama.cpp, Q4_K_M, no flash attention | 51.3 | 252 | 891 | 55 |
+| 3 | draftmesh, before | 46.3 | 106 | 248 | 372 |
+| 3 | draftmesh, after | 30.5 | 89 | 189 | 407 |
+| 3 | llama.cpp, Q4_0 | 46.1 | 260 | 843 | 65 |
+| 4 | draftmesh, before | 33.6 | 124 | 234 | 400 |
+| 4 | draftmesh, after | 35.2 | 108 | 223 | 376 |
+| 4 | llama.cpp, Q4_0 | 54.3 | 261 | 775 | 62 |
+| 5 | draftmesh, before | 46.6 | 120 | 231 | 357 |
+| 5 | draftmesh, after | 51.4 | 126 | 337 | 242 |
+| 5 | llama.cpp, Q4_0 | 2,547 | 245 | timed out | 69 |
+| 6 | draftmesh, after | 32.3 | 98 | 184 | 411 |
+| 6 | llama.cpp, Q4_0, not repacked | 50.9 | 325 | 1,609 | 43 |
+| 7 | draftmesh, before | 45.5 | 163 | 390 | 291 |
+| 7 | draftmesh, after | 33.2 | 115 | 292 | 313 |
+| 7 | llama.cpp, Q4_0 | 83.4 | 286 | 907 | 41 |
+
+llama.cpp's best setting is Q4_0, repacked, with flash attention. Over rounds 3, 4 and 7, the median lead after the changes is **1.5, 2.5 and 3.5** at 1, 8 and 32 streams. Its fastest runs over our fastest after the changes give 1.4, 2.1 and 3.5.
+Round 1 gave 1.5, 2.2 and 3.5 before any change, so the earlier estimate of 0.75, 1.5 and 2.1, from four layers on one thread, was too low.
+
+**The machine was overloaded throughout**, and llama.cpp's threads wait at barriers, so a busy host probably costs it more than it costs us. These leads need confirming on an idle machine.
+Its file is wholly Q4_0, where ours has 8 bits in attention and the output layer, and our passes include sampling. Both favour it. Its tokens are random where ours are text, which may spread them over a few more experts, and that favours us.
 
 ## What stands in the way
 **Attention with drafts still takes about twice its limit**, and with none about 2.3 times. Most of the gain went to passes that have no drafts: from `32` to `32+3`, the further tokens' attention went from 18.9 ms to 19.2 in the true shape's 24 layers, and from `32` to `32+2` it went from 64 ms to 58 in the enlarged one.
