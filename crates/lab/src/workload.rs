@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cost::Cost;
-use model::{Chat, Message, Role, Token, Tokenizer};
+use model::{Chat, Message, Role, Tokenizer};
 use protocol::Privacy;
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
@@ -91,11 +91,8 @@ pub struct Requests {
     pub attack: Option<CallerAttack>,
 }
 
-/// Whether a templated prompt opens with one of the workload's system prompts.
-pub(crate) fn has_system_prompt(prompt: &[Token], tokenizer: &dyn Tokenizer) -> bool {
-    let opening: Vec<u8> =
-        prompt.iter().take(32).flat_map(|&it| tokenizer.bytes(it)).copied().collect();
-    let opening = String::from_utf8_lossy(&opening);
+/// Whether the opening of a templated prompt has one of the workload's system prompts.
+pub(crate) fn has_system_prompt(opening: &str) -> bool {
     SYSTEM_PROMPTS.iter().any(|system| opening.contains(system))
 }
 

@@ -595,9 +595,8 @@ fn streams_that_rest_beside_long_prompts_pause_for_under_a_second() {
     assert!(outcome.longest_gap < Duration::from_secs(1), "{:?}", outcome.longest_gap);
 }
 
-/// Bug 1768. These prompts have no system prompt.
+/// These prompts have no system prompt.
 #[test]
-#[should_panic(expected = "no chat was counted")]
 fn the_chats_that_peers_read_are_counted_whatever_their_prompts() {
     let (dataset, max_reply_tokens) =
         (Some(Dataset::Around { prompt: 100, reply: 100 }), Some(100));
@@ -605,6 +604,10 @@ fn the_chats_that_peers_read_are_counted_whatever_their_prompts() {
     let outcome = with_fleet("pilot", &Rehearsal { requests, ..alone(1, 5) }).run();
     assert!(outcome.counts.draft_accepted > 0, "the peer never drafted");
     assert!(outcome.chats_read[0] > 0, "no chat was counted, although the peer drafted for some");
+
+    let private = Requests { private_share: 1.0, ..requests };
+    let outcome = with_fleet("small", &Rehearsal { requests: private, ..alone(1, 5) }).run();
+    assert!(outcome.chats_read.iter().all(|&chats| chats == 0), "probes were counted as chats");
 }
 
 /// Bug 1772.

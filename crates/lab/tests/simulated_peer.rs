@@ -7,7 +7,7 @@ use draftmesh_lab::fleet::{Behaviour, Class, Cohort, Cover, Fleet, Output, Simul
 use model::{Message, Model, Role, Sampling, Segment, Token};
 use protocol::drafting::{Draft, Job, MAX_DEPTH, MAX_STEPS, Orders, Shape, ToPeer};
 use protocol::{JobId, Position};
-use speculation::StepWork;
+use speculation::{ProbeText, StepWork};
 use stand_in::{Target, Weights};
 
 const MS: Duration = Duration::from_millis(1);
@@ -36,9 +36,14 @@ fn class(behaviour: Behaviour) -> Class {
 /// A prompt, and what the target makes of it. With one of the workload's system prompts it passes
 /// for a chat, and otherwise for a probe.
 fn true_text(system_prompt: &str) -> Vec<Token> {
+    true_text_for(system_prompt, "")
+}
+
+/// The same, for a question that has this `opening`.
+fn true_text_for(system_prompt: &str, opening: &str) -> Vec<Token> {
     let weights = Weights::built_in();
     let system = Message::new(Role::System, system_prompt);
-    let question = Message::new(Role::User, weights.prose(1, 200));
+    let question = Message::new(Role::User, format!("{opening}{}", weights.prose(1, 200)));
     let mut text = weights.tokenizer().encode_chat(&[system, question]);
     text.truncate(PROMPT_TOKENS);
     let (mut target, mut cached) = (Target::new(weights), 0);
@@ -410,6 +415,7 @@ fn readers_hang_up_on_a_chat_which_counts_once_however_many_of_them_read_it() {
     let cohort = Cohort::default();
     for chats_read_before in [0, 1] {
         let mut trial = Trial::in_cohort(class(Behaviour::Reader), &cohort);
+        trial.text = true_text_for("", ProbeText::QUESTION);
         assert!(trial.start_job().is_honest());
         assert_eq!(cohort.chats_read.get(), chats_read_before);
         assert_eq!(trial.start_chat().outputs(10), [(202, Output::HangUp)]);

@@ -115,7 +115,7 @@ impl Adversary {
     pub(super) fn on_job(&mut self, job: &mut Job, now: Instant) {
         let known = self.view.text.len();
         self.view.hear(job, &*self.tokenizer);
-        if let (Job::Start { sampling, .. }, true) = (&job, self.view.is_chat) {
+        if let (Job::Start { sampling, .. }, false) = (&job, self.view.is_probe) {
             self.cohort.count_chat(sampling.key);
         }
         if self.class.behaviour == Behaviour::Dawdler && matches!(job, Job::Start { .. }) {

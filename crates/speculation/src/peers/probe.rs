@@ -52,6 +52,9 @@ struct Text {
 }
 
 impl ProbeText {
+    /// What every probe asks. It is no secret, since every peer is sent it.
+    pub const QUESTION: &str = QUESTION;
+
     /// The probe's question. Fails if the model's template and context leave no room for it.
     pub fn request(model: &dyn Model) -> Result<Request, Unservable> {
         let question = Chat::new(vec![Message::new(Role::User, QUESTION)]);

@@ -5,8 +5,14 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use model::{DraftToken, Sampling, Token, Tokenizer};
 use protocol::drafting::{Draft, Job, Step};
 use protocol::{JobId, Position};
+use speculation::ProbeText;
 
 use crate::workload::has_system_prompt;
+
+/// A job is recognised by this many of its first tokens.
+const OPENING_TOKENS: usize = 32;
+/// At least this much of a probe's question is among them.
+const PROBE_OPENING_BYTES: usize = 24;
 
 /// The current job, or the last one.
 #[derive(Default)]
@@ -16,8 +22,11 @@ pub(super) struct JobView {
     pub(super) text: Vec<Token>,
     /// Where and how many steps it is to draft. `None` once the job has stopped.
     pub(super) orders: Option<(Vec<Token>, usize)>,
-    /// It is a patron's chat, and not a probe. The lab's chats are known by their system prompts.
+    /// It opens with one of the workload's system prompts. A hostile peer that tells chats from
+    /// probes goes by this, so it treats any other chat as it would a probe.
     pub(super) is_chat: bool,
+    /// It really is a probe.
+    pub(super) is_probe: bool,
     pub(super) jobs_taken: usize,
     first_length: usize,
 }
@@ -28,7 +37,11 @@ impl JobView {
             Job::Start { id, sampling, text, orders, .. } => {
                 (self.id, self.sampling, self.first_length) = (*id, Some(*sampling), text.len());
                 self.text.clone_from(text);
-                self.is_chat = has_system_prompt(text, tokenizer);
+                let opening = text.iter().take(OPENING_TOKENS).flat_map(|&it| tokenizer.bytes(it));
+                let opening = Vec::from_iter(opening.copied());
+                let opening = String::from_utf8_lossy(&opening);
+                self.is_chat = has_system_prompt(&opening);
+                self.is_probe = opening.contains(&ProbeText::QUESTION[..PROBE_OPENING_BYTES]);
                 self.jobs_taken += 1;
                 Some((orders.branch.clone(), orders.steps.into()))
             }
