@@ -278,19 +278,21 @@ impl Engine {
         }
         let work: Duration = outcomes.iter().map(|outcome| outcome.time).sum();
         self.scheduler.sampling.record(work.into(), sampling.into());
-        let (mut verified, mut counts) = (Vec::new(), TokenCounts::default());
-        let (mut own_tokens, mut suppliers) = (Vec::new(), Vec::new());
+        let (mut counts, mut sources) = (TokenCounts::default(), Vec::new());
+        let mut verified = Vec::with_capacity(outcomes.len());
+        let mut own_tokens = Vec::with_capacity(outcomes.len());
+        let mut suppliers = Vec::with_capacity(outcomes.len());
         let (mut weight, mut weighted_tokens) = (f32::MIN_POSITIVE, 0.0);
-        for ((segment, part), outcome) in plan.batch.iter().zip(&plan.parts).zip(outcomes) {
+        for ((segment, part), mut outcome) in plan.batch.iter().zip(&plan.parts).zip(outcomes) {
             if part.echo.is_some() {
                 counts.add(segment, &[]);
                 continue;
             }
             weight += part.weight * f32::from(segment.samples);
             weighted_tokens += part.weight * outcome.tokens.len() as f32;
-            let sources: Vec<_> =
-                outcome.path.iter().map(|&draft| source_of(part.peers[draft])).collect();
-            let path = outcome.path.clone();
+            let path = std::mem::take(&mut outcome.path);
+            sources.clear();
+            sources.extend(path.iter().map(|&draft| source_of(part.peers[draft])));
             let gained = self.advance_stream(part, segment, outcome, &sources, now);
             let accepted = gained.as_ref().map_or(0, |it| it.tokens.len().saturating_sub(1));
             counts.add(segment, &sources[..accepted]);

@@ -54,11 +54,12 @@ struct Basis {
 impl OfferCache {
     /// What [`gather`] would give.
     pub(super) fn take(&self, stream: &Stream, peers: &Peers, own: &OwnDrafts) -> Tree<Offer> {
+        let best = peers.of(stream).best_tree();
         let basis = Basis {
             table: stream.table(),
             text_tokens: stream.text.len(),
             forced_tokens: stream.sampler.forced().len(),
-            peers_nodes: peers.of(stream).best_tree().map(|(tree, _)| tree.len()),
+            peers_nodes: best.map(|(tree, _)| tree.len()),
         };
         let latest = Gathered { basis, own_steps: own.steps(stream).len(), tree: None };
         let mut all = self.0.borrow_mut();
@@ -69,7 +70,7 @@ impl OfferCache {
                 add_own_steps(&mut tree, own.steps(stream).skip(own_steps));
                 tree
             }
-            _ => gather(stream, peers, Some(own)),
+            _ => lay_over(copy_of(best), stream, Some(own)),
         }
     }
 
@@ -86,9 +87,13 @@ impl OfferCache {
 
 /// The peers' best tree, with the anchor's own drafts and the tokens that a grammar forces laid over it.
 pub(super) fn gather(stream: &Stream, peers: &Peers, own: Option<&OwnDrafts>) -> Tree<Offer> {
+    lay_over(copy_of(peers.of(stream).best_tree()), stream, own)
+}
+
+/// The offers in a tree of peers' drafts, from its node for the end of the text on.
+fn copy_of(drafts: Option<(&Tree<Node>, NodeId)>) -> Tree<Offer> {
     let offer = |node: &Node| Offer { chance: node.chance, peer: node.peer(), ..Offer::default() };
-    let best = peers.of(stream).best_tree();
-    lay_over(best.map(|(tree, end)| tree.subtree(end, offer)).unwrap_or_default(), stream, own)
+    drafts.map(|(tree, end)| tree.subtree(end, offer)).unwrap_or_default()
 }
 
 /// What would be on offer if the stream had no peers.
