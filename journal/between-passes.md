@@ -88,3 +88,61 @@ With no time at all for planning, a rehearsal of `peak` gains only 1%, so the lo
 ## Not built
 - **Planning on the model's thread** would save the wake-up. But exports could then no longer run during the planning, and they take as long.
 - **Planning before the pass has ended** would gain only with the stand-in, whose logits are ready before its cost has been paid. A real model has no such time.
+
+## A third look, for 0.5
+At the reference cost, `peak` with peers spends [3.6% of its time](where-the-time-goes-in-0.5.md) between passes. **We aimed to remove all of that but the exports, which are 2.2 points, and removed about 0.2.**
+
+These are the loop's steps in ms a pass, as means over three runs on a quiet 32-core Zen 3 VM. The cluster had 10 cores with peers, and 6 without. Gaps of over 6 ms are left out. The branches `table-trial` and `table-trial3` have the timers.
+
+| step | no peers | both (the default) |
+|---|---|---|
+| from the end of the pass until the loop runs | 0.21 | 0.19 |
+| advancing the streams | 0.46 | 0.60 |
+| prompt lookup | | 0.14 |
+| the append, and the metrics | 0.12 | 0.12 |
+| events that arrived meanwhile | 0.01 | 0.09 |
+| considering a draft pass, which includes gathering the offers | | 0.65 |
+| planning the pass | 0.35 | 0.75 |
+| **all the loop's work** | **1.16** | **2.54** |
+| the exports, which run meanwhile | 0.82 | 1.59 |
+| **all the time between passes** | **1.41** | **2.76** |
+
+So the loop takes longer than the exports, and even a loop that took no time would save only 1.2 ms of 68. Its profile is flat: no function takes a tenth of those steps by itself.
+
+Four variants then ran side by side with peers, on eight cores each, which they changed in each of three rounds. That is fewer cores than above, so all of them waited longer.
+
+| variant | the loop's work, ms | between passes, % | kept |
+|---|---|---|---|
+| as it was | 2.47, 2.41, 2.58 | 4.8, 4.8, 5.1 | |
+| fewer allocations, one search for a stream's best tree, and a vectorised lookup | 2.40, 2.38, 2.41 | 4.6, 4.6, 4.9 | all but the lookup |
+| that, and a discarded plan 3.5 ms before the pass should end, to warm the processor's caches | 2.53, 2.41, 2.47 | 5.0, 4.7, 5.2 | no |
+| that, and the loop polls from then on instead of sleeping | 2.35, 2.33, 2.42 | 4.6, 4.8, 4.8 | no |
+
+- **The wrong guess was that the loop waits for memory,** since it has slept for most of a pass. With warm caches, advancing took an eighth less at the median, and planning the pass took as long as before.
+- **Polling cut the median wake-up from 62 µs to 7,** but the mean only from 250 to 160, and it took a core from the rest of the cluster.
+- **The vectorised lookup** was twice as fast by itself, and saved only 6 µs in an anchor.
+
+What is left is the scheduler's own arithmetic. It chooses a pass's drafts three or four times: once to price a draft pass, and then for each number of resting streams that it tries.
+Considering a draft pass only now and then, after many have been declined, should save about 0.25 ms. That would change decisions, and was not tried.
+
+## What interrupts a real anchor's passes
+Rehearsals charge a real anchor [0.13 ms for each message](real-teams.md#what-each-change-gains) of a peer, which comes to 2.4% of the evening. That price had only been estimated, so we measured it before trying to lower it.
+
+The `passes` example ran eight layers of Qwen3-30B-A3B's shape on eight cores of the same VM, with 32 streams and two draft tokens each. A pass took 93 to 110 ms.
+Stand-in clusters slept through passes as long as the evening's, with 96 clients and 144 peers or none. After every five passes, another of their anchors, or none, was moved onto the example's cores, in a shuffled order.
+
+| beside an anchor with | passes were longer by, in three runs | the ledger's and the links' threads, ms a second | the peers' thread and the loop, ms a second |
+|---|---|---|---|
+| no peers | 5.6%, 1.7%, 3.7% | 146 | 6 |
+| peers, which sent it about 360 drafts a second | 4.7%, 2.9%, 4.1% | 144 | 52 |
+| those, and one worker thread instead of eight | 5.0%, 2.9%, 3.1% | 114 | 51 |
+| those, and `SCHED_BATCH` | 4.7%, 1.7%, 2.6% | 125 | 50 |
+
+Each percentage has a standard error of about one point.
+
+**The peers added 0.2 ± 0.8 points, where 0.13 ms a draft would have added 4.7.** A draft, with its share of the jobs, does take 0.13 ms of one core. But the other seven go on working, which predicts 0.6 points.
+So we left the handling of messages as it was. These messages crossed the loopback device, and a network card's interrupts would add to their cost. The prices in the scheduler and in rehearsals were not changed.
+
+**The ledger costs a real anchor more than its peers do:** about 3.7% of its passes, with peers or without. Its threads wake 1,700 times a second, even when a pass takes most of a second.
+Each anchor commits a heartbeat every 75 ms, and Raft sends its own every 30. No one function stands out, and the log's writes are a tenth. Fewer heartbeats would slow every failover, so we did not try them.
+Neither one worker thread nor `SCHED_BATCH` gained enough to measure.
