@@ -90,9 +90,9 @@ With no time at all for planning, a rehearsal of `peak` gains only 1%, so the lo
 - **Planning before the pass has ended** would gain only with the stand-in, whose logits are ready before its cost has been paid. A real model has no such time.
 
 ## A third look, for 0.5
-At the reference cost, `peak` with peers spends [3.6% of its time](where-the-time-goes-in-0.5.md) between passes. **We aimed to remove all of that but the exports, which are 2.2 points, and removed about 0.2.**
+At the reference cost, `peak` with peers spends [3.6% of its time](where-the-time-goes-in-0.5.md) between passes. **We aimed to remove all of that but the exports, which are 2.2 points, and removed only 0.1 to 0.2.** That is too little to show in TPOT.
 
-These are the loop's steps in ms a pass, as means over three runs on a quiet 32-core Zen 3 VM. The cluster had 10 cores with peers, and 6 without. Gaps of over 6 ms are left out. The branches `table-trial` and `table-trial3` have the timers.
+These are the loop's steps in ms a pass, as means over three runs on a quiet 32-core Zen 3 VM. The cluster had 10 cores with peers, and 6 without. Gaps of over 6 ms are left out.
 
 | step | no peers | both (the default) |
 |---|---|---|
@@ -107,7 +107,7 @@ These are the loop's steps in ms a pass, as means over three runs on a quiet 32-
 | the exports, which run meanwhile | 0.82 | 1.59 |
 | **all the time between passes** | **1.41** | **2.76** |
 
-So the loop takes longer than the exports, and even a loop that took no time would save only 1.2 ms of 68. Its profile is flat: no function takes a tenth of those steps by itself.
+So the loop takes longer than the exports, and even a loop that took no time would save only 1.2 ms of 68. Its profile is flat: the costliest function takes a tenth of those steps.
 
 Four variants then ran side by side with peers, on eight cores each, which they changed in each of three rounds. That is fewer cores than above, so all of them waited longer.
 
@@ -118,11 +118,13 @@ Four variants then ran side by side with peers, on eight cores each, which they 
 | that, and a discarded plan 3.5 ms before the pass should end, to warm the processor's caches | 2.53, 2.41, 2.47 | 5.0, 4.7, 5.2 | no |
 | that, and the loop polls from then on instead of sleeping | 2.35, 2.33, 2.42 | 4.6, 4.8, 4.8 | no |
 
+What was kept changes no decision: three rehearsals gave the same figures to the last digit.
+
 - **The wrong guess was that the loop waits for memory,** since it has slept for most of a pass. With warm caches, advancing took an eighth less at the median, and planning the pass took as long as before.
 - **Polling cut the median wake-up from 62 µs to 7,** but the mean only from 250 to 160, and it took a core from the rest of the cluster.
 - **The vectorised lookup** was twice as fast by itself, and saved only 6 µs in an anchor.
 
-What is left is the scheduler's own arithmetic. It chooses a pass's drafts three or four times: once to price a draft pass, and then for each number of resting streams that it tries.
+What is left is the scheduler's own arithmetic. By the profile, it chooses a pass's drafts three or four times: once to price a draft pass, and then for each number of resting streams that it tries.
 Considering a draft pass only now and then, after many have been declined, should save about 0.25 ms. That would change decisions, and was not tried.
 
 ## What interrupts a real anchor's passes
