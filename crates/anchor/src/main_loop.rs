@@ -193,7 +193,7 @@ impl MainLoop {
             }
             let progress = self.engine.advance(output, time, now());
             if shows_speed {
-                self.speed.record(&progress.counts, time, now());
+                self.speed.record(&progress.counts, progress.ordinary_time, now());
             }
             self.metrics.count_pass(&progress, time);
             self.peer_costs.count_pass(&progress.counts);

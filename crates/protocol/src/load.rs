@@ -11,7 +11,8 @@ use crate::{AnchorId, Privacy};
 /// measured.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LoadReport {
-    /// What it has yet to prefill, after prefix cache hits and imports.
+    /// What it has yet to prefill, after prefix cache hits and imports. A token that is scored, or is deep
+    /// in a long text, counts as the number of ordinary ones that take as long.
     pub prefill_backlog_tokens: u32,
     /// How fast it prefills a backlog while it goes on decoding its other streams.
     pub prefill_tokens_per_s: f32,
@@ -38,12 +39,20 @@ impl LoadReport {
     /// The time constant with which placement forgets past load. A pass or a prompt of this age
     /// counts 1/e as much as a new one.
     pub const MEMORY: Duration = Duration::from_secs(1);
+    /// Scoring a token of an echoed prompt takes up to this many times as long as only prefilling it.
+    /// The factor is greatest for the smallest models. See journal/echo.md.
+    pub const SCORING_WEIGHT: usize = 3;
+
+    /// How many tokens of prefill each token of a request's prompt counts as.
+    pub fn scoring_weight(request: &model::Request) -> usize {
+        if request.extras.echo && request.logprobs.is_some() { Self::SCORING_WEIGHT } else { 1 }
+    }
 }
 
 /// The mean size and time of some passes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MeanPass {
-    /// How long one took.
+    /// How long one took, leaving out the scoring of echoes and the attention to far context.
     pub seconds: f32,
     /// Its prompt, reply and draft tokens.
     pub tokens: f32,

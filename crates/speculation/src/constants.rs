@@ -30,9 +30,9 @@ pub(crate) mod passes {
     /// Bound. A pass scores at most this many tokens of echoed prompts. Each needs a row of logits, which takes up to
     /// 1 MiB.
     pub(crate) const SCORED_TOKENS: usize = 128;
-    /// Measured. Scoring a token of an echoed prompt takes up to this many times as long as only prefilling it.
-    /// The factor is greatest for the smallest models. See journal/echo.md.
-    pub(crate) const SCORING_WEIGHT: usize = 3;
+    /// Chosen. A token's usual price covers attention to this many cached tokens, which is more than an ordinary
+    /// chat has.
+    pub(crate) const NEAR_CONTEXT: usize = 1024;
     /// Chosen. A stream's urgency grows e-fold for every this many tokens that it falls behind.
     pub(crate) const TOKENS_BEHIND: f32 = 10.0;
     /// Chosen. No stream's weight is greater, so that one which cannot catch up does not take every draft.

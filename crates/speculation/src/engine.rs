@@ -39,6 +39,8 @@ pub struct Progress {
     pub counts: TokenCounts,
     /// Where the pass's time went, for the operator's dashboard.
     pub time_use: TimeUse,
+    /// Its time without the scoring of echoes and the attention to far context, by which anchors can be compared.
+    pub ordinary_time: Duration,
 }
 
 /// Call [`plan`](Self::plan), start the pass, call [`dispatch`](Self::dispatch), and hand the
@@ -332,7 +334,8 @@ impl Engine {
         self.cap.count_pass();
         self.speed_up.without_drafts += time_use.waited_without_drafts as f32;
         self.speed_up.taken += time_use.waited as f32;
-        Progress { verified, suppliers, counts, time_use }
+        let ordinary_time = elapsed.mul_f32(self.scheduler.ordinary_share(&counts));
+        Progress { verified, suppliers, counts, time_use, ordinary_time }
     }
 
     fn advance_stream(
@@ -386,8 +389,9 @@ impl Engine {
     /// since the engine does not time them.
     pub fn load(&self) -> LoadReport {
         let waiting = self.streams.values().filter(|stream| !stream.is_decoding());
-        let backlog: usize = waiting.map(|stream| stream.tokens_to_prefill(&self.cache)).sum();
-        let (prefill_backlog_tokens, speed_up) = (backlog as u32, self.speed_up);
+        let backlog: usize = waiting.map(|it| self.scheduler.prefill_left(it, &self.cache)).sum();
+        let (prefill_backlog_tokens, speed_up) =
+            (backlog.min(u32::MAX as usize) as u32, self.speed_up);
         LoadReport { prefill_backlog_tokens, speed_up, ..self.scheduler.speeds() }
     }
 

@@ -107,6 +107,8 @@ pub(crate) struct Stream {
     pub(crate) is_level_pending: bool,
     /// It is kept from peers for now, since they would not make it faster.
     pub(crate) is_capped: bool,
+    /// What attention to far context adds to its [`Self::prefill_weight`], as the scheduler last priced it.
+    pub(crate) attention_weight: usize,
     pub(crate) ticket_key: TicketKey,
     pub(crate) request: Arc<Request>,
     /// The prompt, then the reply so far.
@@ -152,6 +154,7 @@ impl Stream {
             privacy: Checked::new(privacy),
             is_level_pending: owned.is_level_pending,
             is_capped: false,
+            attention_weight: 0,
             ticket_key: owned.ticket_key,
             text: request.prompt.iter().chain(reply).copied().collect(),
             request,

@@ -88,6 +88,10 @@ impl Anchor {
 
     fn pass(&mut self) {
         let plan = self.engine.plan(self.now).expect("there is work");
+        self.run(plan);
+    }
+
+    fn run(&mut self, plan: draftmesh_speculation::PassPlan) {
         let pairs: usize = plan.batch().iter().map(|it| it.tokens.len() * it.cached).sum();
         let time =
             self.cost.pass(plan.tokens(), plan.context_tokens()) + self.attention * pairs as u32;
@@ -430,10 +434,9 @@ fn a_standbys_prefill_gives_up_its_room_to_a_stream_that_moves_here() {
     assert!(!anchor.heard.contains_key(&StreamId(100)));
 }
 
-/// Bug 1770. A token at the document's end costs 21 times what its first does. A real model needs about 60,000
+/// A token at the document's end costs 21 times what its first does. A real model needs about 60,000
 /// tokens for that, but the stand-in's context is short. Even the loss of an anchor may pause a reply for only 2 s.
 #[test]
-#[should_panic(expected = "the question paused every reply")]
 fn a_question_on_a_long_cached_document_pauses_no_reply_for_two_seconds() {
     let mut anchor = Anchor::cold(400_000);
     anchor.cost = Cost { pass_ms: 100.0, token_ms: 0.1, ..anchor.cost };
@@ -451,9 +454,26 @@ fn a_question_on_a_long_cached_document_pauses_no_reply_for_two_seconds() {
     anchor.longest_pass = Duration::ZERO;
     let question = OwnedStream { cache_scope: document.cache_scope, ..anchor.owned(1, 8_000, 1) };
     anchor.engine.take(question.clone(), anchor.now);
+    let first = anchor.engine.plan(anchor.now).unwrap();
+    let cached = first.batch().last().unwrap().cached;
+    assert!(cached > 4_900, "the document was no longer cached, and only {cached} tokens were");
     let backlog = anchor.engine.load().prefill_backlog_tokens;
-    assert!(backlog < 3_100, "the document was no longer cached, and {backlog} tokens were left");
+    assert!(backlog > 30_000, "admission was told of only {backlog} tokens' work");
+    anchor.run(first);
     anchor.time_to_first_token(question.stream);
     let pause = anchor.longest_pass;
     assert!(pause < 2 * SECOND, "the question paused every reply for {pause:?}");
+}
+
+#[test]
+fn a_long_document_is_prefilled_in_full_chunks_where_only_its_attention_costs_anything() {
+    let mut anchor = Anchor::cold(400_000);
+    anchor.cost = Cost { pass_ms: 100.0, ..Cost::FREE };
+    anchor.attention = Duration::from_nanos(100);
+    anchor.start(0, 200, 6_000);
+    anchor.run_for(2 * SECOND);
+    let document = anchor.start(1, 7_000, 1);
+    // Its attention takes under 2.5 s, and its account may have a quarter of the anchor's time.
+    let wait = anchor.time_to_first_token(document);
+    assert!(wait < 15 * SECOND, "{wait:?}");
 }

@@ -16,7 +16,8 @@ impl Scheduler {
         streams: &'a Streams,
         now: Instant,
     ) -> Vec<(&'a Stream, usize)> {
-        let mut waiting = prefill::in_turn(streams, now);
+        let mut turns = prefill::in_turn(streams, now);
+        let waiting = weighed(&turns);
         let fixed = self.cost.time(PassShape::ONE_TOKEN).max(self.cost.overhead());
         let rest_of_pass = self.usual.decoding.max(fixed);
         // A pass that gives each stream several tokens must also do the prefill of several passes.
@@ -40,9 +41,8 @@ impl Scheduler {
         let longest = LONGEST_PREFILL.max(rest_of_pass).max(room.min(self.cost.overhead() * 2.0));
         let usual = (longest / self.cost.prefill_token()).ceil() as usize;
         let tokens = tokens.min(prefill::most_tokens(&waiting, usual));
-        let tokens = tokens.min(self.cost.largest_safe_pass()).min(self.policy.prefill_tokens);
-        self.sampling.limit_first_tokens(&mut waiting, streams, rest_of_pass);
-        prefill::share(waiting, tokens)
+        self.sampling.limit_first_tokens(&mut turns, streams, rest_of_pass);
+        share_within(turns, tokens, self.cost.largest_safe_pass().min(self.policy.prefill_tokens))
     }
 
     /// Streams that have moved here are paused until the next pass ends. This is how much drafts may
@@ -50,10 +50,33 @@ impl Scheduler {
     pub(super) fn time_before_moved_streams_are_late(&self, streams: &Streams) -> Seconds {
         let moved =
             streams.values().filter(|stream| stream.is_recovering() && stream.table().is_some());
-        let Some(tokens) = moved.map(|stream| stream.unread().len()).reduce(usize::add) else {
+        let Some(tokens) =
+            moved.map(|it| it.unread().len() * it.prefill_weight()).reduce(usize::add)
+        else {
             return Seconds::FOREVER;
         };
         let pass = self.usual.decoding + self.cost.prefill_token() * tokens as f32;
         (LONGEST_PREFILL * 2.0 - pass).max(Seconds::ZERO)
     }
+}
+
+/// The same chunks, counted in tokens of an ordinary prompt that take as long.
+pub(super) fn weighed<'a>(chunks: &[(&'a Stream, usize)]) -> Vec<(&'a Stream, usize)> {
+    chunks.iter().map(|&(stream, tokens)| (stream, tokens * stream.prefill_weight())).collect()
+}
+
+/// Shares out as much `work` as so many ordinary tokens are, but gives no more than `most` real tokens.
+fn share_within(
+    turns: Vec<(&Stream, usize)>,
+    work: usize,
+    mut most: usize,
+) -> Vec<(&Stream, usize)> {
+    let heaviest = turns.iter().map(|(stream, _)| stream.prefill_weight()).max().unwrap_or(1);
+    let mut chunks = prefill::share(turns, work.min(most.saturating_mul(heaviest)));
+    chunks.retain_mut(|(_, tokens)| {
+        *tokens = most.min(*tokens);
+        most -= *tokens;
+        *tokens > 0
+    });
+    chunks
 }

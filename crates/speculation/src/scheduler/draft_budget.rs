@@ -72,6 +72,10 @@ impl DraftBudget<'_> {
                 break;
             }
             let entrant = &mut entrants[best.entrant];
+            let price = price + cost.attention(*entrant.stream.cached);
+            if best.value <= price.0 * purchase.rate() {
+                continue;
+            }
             let offer = &mut entrant.offers[best.node];
             if !purchase.pay(
                 price,

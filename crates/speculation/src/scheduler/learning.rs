@@ -12,10 +12,11 @@ use super::pass_time::PassTime;
 use super::peers_gain::MeteredPass;
 use super::waste_cap::Balance;
 use crate::constants::passes::STREAMS_TO_A_DRAFT;
+use crate::kv_cache::KvCache;
 use crate::own_drafts::OwnDrafts;
 use crate::peers::{Effect, Peers};
 use crate::seconds::Seconds;
-use crate::stream::Streams;
+use crate::stream::{Stream, Streams};
 use crate::verify::TokenCounts;
 
 impl Scheduler {
@@ -113,12 +114,7 @@ impl Scheduler {
         let outlook = Outlook {
             cost: &self.cost,
             draft_model: own.map(|own| (&self.draft_passes.cost, accuracy(own))),
-            shape: PassShape {
-                tokens: count as usize,
-                prefill: 0,
-                streams: count as usize,
-                context,
-            },
+            shape: PassShape::plain(count as usize, context),
             prefill: self.usual.prefill_a_token() * count,
         };
         let prospect = peers.prospect(count, open as f32 / streams.len() as f32, self.conditions());
@@ -141,6 +137,29 @@ impl Scheduler {
             pass_cost: known * (self.cost.time(PassShape::ONE_TOKEN) / token),
             ..LoadReport::default()
         }
+    }
+
+    /// Prices the next tokens of each prompt by the context that they will see.
+    pub(super) fn price_prompts(&self, streams: &mut Streams, cache: &KvCache) {
+        for stream in streams.values_mut().filter(|stream| !stream.is_decoding()) {
+            let cached = (stream.text.len() - stream.tokens_to_prefill(cache)).max(*stream.cached);
+            stream.attention_weight = self.cost.in_tokens(self.cost.attention(cached));
+        }
+    }
+
+    /// How many tokens of an ordinary prompt take as long as the rest of a stream's prefill.
+    pub(crate) fn prefill_left(&self, stream: &Stream, cache: &KvCache) -> usize {
+        let tokens = stream.tokens_to_prefill(cache);
+        let attention = self.cost.attention(stream.text.len() - tokens / 2);
+        tokens
+            .saturating_mul(stream.scoring_weight().saturating_add(self.cost.in_tokens(attention)))
+    }
+
+    /// The share of a pass's time that does not go on attention to far context.
+    pub(crate) fn ordinary_share(&self, counts: &TokenCounts) -> f32 {
+        let shape = PassShape::counted(counts);
+        let near = self.cost.time(PassShape { far: [0.0; 2], ..shape });
+        (near.nonzero() / self.cost.time(shape).nonzero()).min(1.0)
     }
 
     /// How long the model takes over a single token, as far as is known.

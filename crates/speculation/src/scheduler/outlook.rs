@@ -97,7 +97,7 @@ mod tests {
         let outlook = Outlook {
             cost: &cost,
             draft_model: Some((&draft_model, 0.8)),
-            shape: PassShape { tokens: 100, prefill: 0, streams: 100, context: 0 },
+            shape: PassShape::plain(100, 0),
             prefill: ms(100.0),
         };
         let peers = Supply { share: 1.0, tokens: 1.3, accuracy: 0.8 };

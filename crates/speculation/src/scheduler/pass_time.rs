@@ -67,7 +67,7 @@ impl PassTime {
         };
         // With no drafts, the streams that rested would have been in the pass.
         let (streams, context) = (counts.streams(), counts.context + counts.resting_context);
-        let spared = cost.time(PassShape { tokens: streams, prefill: 0, streams, context }) - plain;
+        let spared = cost.time(PassShape::plain(streams, context)) - plain;
         // Without drafts, replies would finish more slowly and fewer new prompts would arrive in
         // each pass, so the baseline is charged less prefill.
         let baseline_prefill = prefill * usual.passes;
@@ -159,6 +159,8 @@ mod tests {
         context: 0,
         resting: 0,
         resting_context: 0,
+        prompt_pairs: 0,
+        draft_pairs: 0,
     };
 
     /// The anchor's draft model took 8 ms before it, 2 of them after peers' tokens. Streams usually gain 4

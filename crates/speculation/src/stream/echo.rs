@@ -2,10 +2,9 @@
 
 use model::{Finish, Logprobs, Token};
 use protocol::integrity::{Checked, checksum, verify};
-use protocol::{Append, Position};
+use protocol::{Append, LoadReport, Position};
 
 use super::Stream;
-use crate::constants::passes::SCORING_WEIGHT;
 use crate::echo::Scoring;
 
 impl Stream {
@@ -14,9 +13,14 @@ impl Stream {
         *self.echoed < self.request.echoed().len()
     }
 
-    /// How many tokens of prefill each of its next tokens counts as.
+    /// How many tokens of an ordinary prompt take as long as each of its next tokens.
     pub(crate) fn prefill_weight(&self) -> usize {
-        if self.is_echoing() && self.request.logprobs.is_some() { SCORING_WEIGHT } else { 1 }
+        self.scoring_weight() + self.attention_weight
+    }
+
+    /// The same, leaving out their attention to far context.
+    pub(crate) fn scoring_weight(&self) -> usize {
+        if self.is_echoing() { LoadReport::scoring_weight(&self.request) } else { 1 }
     }
 
     /// The text that the KV cache may know of. It would skip any more that it had, whose logits are still needed.

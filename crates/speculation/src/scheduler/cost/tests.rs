@@ -17,6 +17,7 @@ fn the_cost_of_a_token_is_learned_despite_a_pause() {
         prefill: pass * 37 % 500 * (pass % 2),
         streams: 133,
         context: 70_000 + pass * 53 % 4_000,
+        ..PassShape::ONE_TOKEN
     };
     let cost = fitted(shape, truth);
     assert!((cost.further_token(400).0 / 63e-6 - 1.0).abs() < 0.05);
@@ -63,7 +64,7 @@ fn a_draft_token_is_priced_like_a_prompts_until_some_have_been_timed() {
     let truth = |it: PassShape| 0.02 + 8e-4 * it.tokens as f32 + 4e-4 * it.streams as f32;
     let shape = |pass: usize| {
         let (streams, prefill) = (1 + pass.min(127), pass * 37 % 300 * (pass % 2));
-        PassShape { tokens: streams + prefill, prefill, streams, context: 0 }
+        PassShape { tokens: streams + prefill, prefill, streams, ..PassShape::ONE_TOKEN }
     };
     let token = fitted(shape, truth).further_token(128);
     assert!((token.0 / 8e-4 - 1.0).abs() < 0.1, "{token:?}");
@@ -76,7 +77,7 @@ fn a_guess_that_would_keep_every_draft_from_being_timed_is_given_up() {
         |it: PassShape| Seconds(0.008 + 45e-5 * it.prefill as f32 + 4e-4 * it.streams as f32);
     let shape = |pass: usize| {
         let (streams, prefill) = (1 + pass.min(127), pass * 37 % 300 * (pass % 2));
-        PassShape { tokens: streams + prefill, prefill, streams, context: 0 }
+        PassShape { tokens: streams + prefill, prefill, streams, ..PassShape::ONE_TOKEN }
     };
     let mut cost = fitted(shape, |it| truth(it).0);
     let decoded = truth(shape(200)) / 128.0;
@@ -190,7 +191,7 @@ fn a_noisy_machine_does_not_lead_a_fit_astray_that_began_with_the_wrong_shape() 
     let shape = |pass: usize| {
         let streams = (pass / 12).min(16);
         let prefill = if pass < 400 || pass % 40 < 4 { 40 - 2 * streams + pass % 7 } else { 0 };
-        PassShape { tokens: streams + prefill, prefill, streams, context: 450 * streams }
+        PassShape { tokens: streams + prefill, prefill, ..PassShape::plain(streams, 450 * streams) }
     };
     for pass in 0..5_000 {
         let speed =
@@ -198,5 +199,23 @@ fn a_noisy_machine_does_not_lead_a_fit_astray_that_began_with_the_wrong_shape() 
         cost.observe(shape(pass), Seconds(truth(shape(pass)) * speed));
         let error = cost.time(shape(pass)).0 / truth(shape(pass));
         assert!(pass < 64 || (0.6..1.5).contains(&error), "{error} after {pass} passes");
+    }
+}
+
+#[test]
+fn a_token_deep_in_a_text_is_dear_until_a_pass_has_shown_its_price() {
+    for pair in [0.0, 3e-7] {
+        let truth = |it: PassShape| 0.02 + 1e-3 * it.tokens as f32 + pair * it.far_pairs() as f32;
+        let prompt = |pass: usize| PassShape {
+            tokens: 1 + pass % 90,
+            prefill: pass % 90,
+            ..PassShape::ONE_TOKEN
+        };
+        let mut cost = fitted(prompt, truth);
+        assert_eq!(cost.attention(1_000), Seconds::ZERO);
+        assert!(cost.in_tokens(cost.attention(60_000)) >= 10);
+        let deep = PassShape { far: [59_000.0, 0.0], ..prompt(20) };
+        cost.observe(deep, Seconds(truth(deep)));
+        assert_eq!(cost.in_tokens(cost.attention(60_000)), if pair > 0.0 { 18 } else { 0 });
     }
 }

@@ -55,7 +55,7 @@ impl Anchor {
     }
 
     fn shape(&self) -> PassShape {
-        PassShape { tokens: self.streams, prefill: 0, streams: self.streams, context: 0 }
+        PassShape::plain(self.streams, 0)
     }
 
     fn pass(&mut self, number: usize) {
