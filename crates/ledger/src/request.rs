@@ -273,6 +273,11 @@ impl StreamRequest {
         protocol::serving::is_stored_response(&self.label, self.seal.is_some())
     }
 
+    /// How many tokens of an ordinary prompt take as long as so many `tokens` of this one.
+    pub(crate) fn prefill_work(&self, tokens: u64) -> u64 {
+        tokens * protocol::LoadReport::scoring_weight(&self.generation) as u64
+    }
+
     pub(crate) fn prompt_tokens(&self) -> u64 {
         self.generation.prompt.len() as u64
     }

@@ -12,6 +12,7 @@ mod decisions;
 mod documents;
 mod drafts;
 mod draining;
+mod echoed_prompts;
 mod expiry;
 mod failover;
 mod failure_detection;

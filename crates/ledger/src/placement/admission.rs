@@ -86,6 +86,9 @@ impl Plan<'_> {
             Err(Refusal::Full { limit: Limit::KvCache | Limit::KvShare, .. }) if self.can_never_fit(request) => {
                 Err(too_many_choices("These choices together need more KV cache than one key may have. Ask for fewer, or set a lower max_tokens.".into()))
             }
+            Err(Refusal::Full { limit: Limit::Prefill, .. }) if !chosen.is_empty() && self.loads.reserved() == 0 => {
+                Err(too_many_choices("Each choice must read an echoed prompt again, and the last would wait too long. Ask for fewer.".into()))
+            }
             outcome => outcome.and(self.check_room_for_the_peak(request)).map(|()| chosen),
         }
     }
@@ -170,6 +173,7 @@ impl Plan<'_> {
         let (mut has_room, mut is_within_share) = (false, false);
         let cached = |anchor| self.tokens_at(anchor, prompt, earlier).0;
         let most_cached = self.loads.available().map(|(id, _)| cached(id)).max().unwrap_or(0);
+        let echoed = request.prefill_work(request.generation.echoed().len() as u64);
         let offers = self.loads.available().filter_map(|(id, anchor)| {
             let (cached, held) = self.tokens_at(id, prompt, earlier);
             let room = reservation - discount(held);
@@ -180,15 +184,18 @@ impl Plan<'_> {
             // The index sees only whole chunks, so the anchor that has most of the prompt may have nearly a
             // chunk more. Without this margin, its recent prefill of that very prompt would outweigh the hit.
             let margin = if cached < most_cached { self.prefixes.chunk_tokens() } else { 0 };
-            let all_prefill = anchor.recent_prefill() + (prefill + margin) as f64;
+            let all_prefill =
+                anchor.recent_prefill() + request.prefill_work(prefill + margin) as f64;
             let others = match &hosts {
                 Some(hosts) => self.load_beside_private_stream(anchor.holding, hosts),
                 None => anchor.holding,
             };
             let holding = others.with(stream);
-            // A choice starts with an earlier one on the same anchor, since they share their prefill.
-            let is_in_time =
-                || is_among(id, earlier) || self.starts_in_time(anchor, request.account);
+            // A choice starts with an earlier one on the same anchor, if they share their prefill.
+            let is_in_time = || {
+                (is_among(id, earlier) && echoed == 0)
+                    || self.starts_in_time(anchor, request.account, echoed)
+            };
             (fits && is_in_time()).then(|| Offer {
                 anchor: id,
                 prefill,
@@ -218,7 +225,7 @@ impl Plan<'_> {
     pub(super) fn has_room_for_a_newcomer(&self) -> bool {
         let room = SHORT_REQUEST_TOKENS.next_multiple_of(self.loads.block_tokens.max(1));
         let can_start = |(_, anchor): (_, &AnchorLoad)| {
-            anchor.has_room(room) && self.starts_in_time(anchor, AccountId::default())
+            anchor.has_room(room) && self.starts_in_time(anchor, AccountId::default(), 0)
         };
         self.loads.reserved() + self.loads.fragmentation(room) + room <= self.loads.capacity
             && self.state.admits_streams()
@@ -305,8 +312,8 @@ impl Plan<'_> {
     /// An anchor shares its prefill time equally between accounts. So the request waits for its own
     /// account's backlog, and for at most the same amount of each other account's. If other
     /// accounts have streams decoding there, its account also gets only a share of the anchor's
-    /// time, once it has used its burst.
-    fn starts_in_time(&self, anchor: &AnchorLoad, account: AccountId) -> bool {
+    /// time, once it has used its burst. `echoed` is the work of the request's prompt, if that is echoed.
+    fn starts_in_time(&self, anchor: &AnchorLoad, account: AccountId, echoed: u64) -> bool {
         // An anchor that has not measured its prefill rate yet is assumed to be as fast as the
         // others.
         let measured = |it: &AnchorLoad| it.report.prefill_tokens_per_s > 0.0;
@@ -324,11 +331,13 @@ impl Plan<'_> {
         let left = anchor.backlog() as f64 / waiting as f64;
         let own = anchor.demands.get(&account).map_or(0.0, |it| it.waiting as f64 * left);
         let others = anchor.demands.iter().filter(|&(&other, _)| other != account);
+        // An echo shows its client when its prefill begins, and a long one begins only after those ahead of it.
+        let prefill = (NOMINAL_PREFILL_S * rate).max(echoed as f64);
         let ahead = others.map(|(_, other)| {
             let backlog = other.waiting as f64 * left;
             // Assume that the other account's prompts keep arriving at their recent rate.
             let with_arrivals = backlog.max(other.arrived as f64);
-            backlog.min(own + NOMINAL_PREFILL_S * rate).max(with_arrivals.min(own))
+            backlog.min(own + prefill).max(with_arrivals.min(own))
         });
         let decoding: u64 = anchor.decoding.values().sum();
         let slowed = decoding - anchor.decoding.get(&account).unwrap_or(&0);
@@ -338,7 +347,7 @@ impl Plan<'_> {
         // Short prompts go first, so no one prompt holds the request up for longer than its own prefill
         // takes. Otherwise two documents would fill the whole queue of a slow anchor.
         let prompts = u64::from(anchor.holding.streams).saturating_sub(decoding) as f64;
-        (own + ahead.sum::<f64>()).min(prompts * NOMINAL_PREFILL_S * rate).max(beyond_burst / share)
+        (own + ahead.sum::<f64>()).min(prompts * prefill).max(beyond_burst / share)
             <= rate * self.policy.longest_queue.as_secs_f64()
     }
 }

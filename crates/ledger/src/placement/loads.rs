@@ -269,19 +269,21 @@ impl AnchorLoad {
             ..Self::default()
         };
         for stream in owned.waiting.iter().map(|id| &state.streams().running()[id]) {
-            let wait = stream.wait.expect("it is listed as waiting");
+            let tokens = stream.wait.map_or(stream.unechoed_tokens(), |wait| wait.prefill_tokens);
             load.resuming += resuming_tokens(stream);
-            load.add_waiting(&stream.request, wait.prefill_tokens, stream.text_tokens());
-            load.unreported +=
-                if wait.revision > anchor.load.revision { wait.prefill_tokens } else { 0 };
+            load.add_waiting(&stream.request, tokens, stream.text_tokens());
+            if stream.wait.is_some_and(|wait| wait.revision > anchor.load.revision) {
+                load.unreported += stream.request.prefill_work(tokens);
+            }
         }
         load
     }
 
     fn add_waiting(&mut self, request: &StreamRequest, prefill_tokens: u64, text_tokens: u64) {
         let demand = self.demands.entry(request.account).or_default();
-        demand.waiting += prefill_tokens;
-        demand.own_waiting += request.callers_part(prefill_tokens, text_tokens);
+        demand.waiting += request.prefill_work(prefill_tokens);
+        demand.own_waiting +=
+            request.prefill_work(request.callers_part(prefill_tokens, text_tokens));
     }
 
     fn receive(&mut self, request: &StreamRequest, holding: Holding, to: &Destination) {
@@ -291,7 +293,7 @@ impl AnchorLoad {
         }
         self.unmirrored += holding.context;
         self.add_waiting(request, to.prefill_tokens, holding.context);
-        self.unreported += to.prefill_tokens;
+        self.unreported += request.prefill_work(to.prefill_tokens);
     }
 
     /// Takes out one of its streams, which may have shared its whole prompt.

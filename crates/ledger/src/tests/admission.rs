@@ -448,9 +448,8 @@ fn six_hundred_chats_that_set_no_max_tokens_are_admitted() {
     assert!(admitted >= 600, "too few streams were admitted: {admitted}");
 }
 
-/// Bug 1771. The scheduler counts each token that it scores as three of prefill.
+/// The scheduler counts each token that it scores as three of prefill.
 #[test]
-#[should_panic(expected = "an admitted prompt would wait")]
 fn an_echoed_prompt_that_could_not_start_within_five_seconds_is_refused() {
     let mut cluster = Cluster::measured();
     let admitted = cluster.submit_all((0..64).map(|stream| {

@@ -163,6 +163,11 @@ impl Running {
         self.request.prompt_tokens() + self.drawn().len() as u64
     }
 
+    /// How much of its prompt it has yet to echo.
+    pub(crate) fn unechoed_tokens(&self) -> u64 {
+        self.request.generation.echoed().len().saturating_sub(self.reply.len()) as u64
+    }
+
     /// How long its client has been waiting for a token.
     pub(crate) fn waited(&self, now: Duration) -> Duration {
         self.wait.map_or(Duration::ZERO, |wait| now - wait.since)

@@ -61,7 +61,7 @@ pub(crate) struct Owned {
     pub unmirrored: u64,
     /// How many streams each account has decoding there.
     pub decoding: BTreeMap<AccountId, u64>,
-    /// The streams that wait for their first token there.
+    /// The streams that wait for their first token there, or are still echoing their prompts.
     pub waiting: BTreeSet<StreamId>,
 }
 
@@ -236,7 +236,7 @@ impl Summary {
             placement: stream.placement,
             orphaned: stream.orphaned,
             mirrored: stream.mirrored,
-            waiting: stream.wait.is_some(),
+            waiting: stream.wait.is_some() || stream.unechoed_tokens() > 0,
             context: stream.text_tokens(),
         }
     }
