@@ -685,17 +685,21 @@ fn third_of_the_peak(mut peers: Fleet, streams: usize) -> Rehearsal {
     Rehearsal { anchors: 1, fleet: Some(peers), policy: Policy::default(), ..alone(133, streams) }
 }
 
-/// Bug 1420.
 #[test]
-#[should_panic(expected = "the cap came on late")]
 fn after_a_minute_peers_that_add_nothing_to_own_drafts_read_one_chat_in_fifty() {
-    let sibling = third_of_the_peak(fleet("fleet-600-sibling"), 300);
-    let (own_drafts, both) = (Rehearsal { fleet: None, ..sibling.clone() }.run(), sibling.run());
-    let [speed_up, _] = speed_ups(&own_drafts, &both);
-    assert!(speed_up < 1.03, "these peers are useful, and gain {speed_up:.3}");
-    let early = both.arrivals.iter().filter(|it| it.as_secs() < 60).count() as u64;
-    let (read, allowed) = (both.chats_read[0], early + (both.chats - early) / 50);
-    assert!(read <= allowed, "the cap came on late, so peers read {read} chats and not {allowed}");
+    for seed in 1..=4 {
+        let sibling = Rehearsal { seed, ..third_of_the_peak(fleet("fleet-600-sibling"), 300) };
+        let (own_drafts, both) =
+            (Rehearsal { fleet: None, ..sibling.clone() }.run(), sibling.run());
+        let [speed_up, _] = speed_ups(&own_drafts, &both);
+        assert!(speed_up < 1.03, "these peers are useful, and gain {speed_up:.3}");
+        let early = both.arrivals.iter().filter(|it| it.as_secs() < 60).count() as u64;
+        let (read, allowed) = (both.chats_read[0], early + (both.chats - early) / 50);
+        assert!(
+            read <= allowed,
+            "the cap came on late, so peers read {read} chats and not {allowed}"
+        );
+    }
 }
 
 /// Bug 1570.

@@ -9,7 +9,9 @@ use std::time::Instant;
 use protocol::drafting::{MAX_JOBS, Slot};
 
 use super::Peers;
-use super::constants::cap::{CAPPED_SHARE, LARGEST_TEAM, LEAST_SAMPLE_PASSES, SAMPLE_PASSES};
+use super::constants::cap::{
+    CAPPED_SHARE, LARGEST_TEAM, LEAST_SAMPLE_PASSES, SAMPLE_PASSES, USABLE_SHARE,
+};
 use super::id::{Author, PeerId};
 use super::yields::{self, Conditions, Yield};
 use crate::seconds::Seconds;
@@ -21,7 +23,7 @@ use crate::window::Window;
 pub(crate) struct Supply {
     /// The share of the streams that have a peer.
     pub(crate) share: f32,
-    /// The right tokens that each of those has ready for a pass.
+    /// The right tokens that a pass could take from each of those peers.
     pub(crate) tokens: f32,
     /// How often the peers' first choices are right.
     pub(crate) accuracy: f32,
@@ -107,7 +109,8 @@ impl Peers {
         let team = ((count / open) as usize).clamp(1, LARGEST_TEAM);
         let supply = Supply {
             share: share * (count * f32::from(MAX_JOBS) / open).min(1.0),
-            tokens: peers.iter().map(|it| together(it.0, team)).sum::<f32>() / best as f32,
+            tokens: USABLE_SHARE * peers.iter().map(|it| together(it.0, team)).sum::<f32>()
+                / best as f32,
             accuracy: peers.iter().map(|it| it.1).sum::<f32>() / best as f32,
         };
         Some(Prospect { supply, oldest: peers.iter().map(|it| it.2).min()?, newest })

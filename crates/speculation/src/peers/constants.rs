@@ -197,6 +197,9 @@ pub(crate) mod cap {
     pub(crate) const LEAST_SAMPLE_PASSES: u32 = 48;
     /// Bound. No larger team is predicted.
     pub(crate) const LARGEST_TEAM: usize = 8;
+    /// Measured in rehearsals. Streams gain at most about this share of the tokens that the best peers are predicted
+    /// to yield. Those peers do not serve every stream from its start, and their least likely drafts are not verified.
+    pub(crate) const USABLE_SHARE: f32 = 0.7;
 }
 
 /// What counts as a pause of all peers.
