@@ -1,17 +1,21 @@
-# Bug 1408: noise in the times of passes costs an anchor its peers' gain
+# Bug 1408: noise in the times of passes cost an anchor its peers' gain
 
-This bug is open. It was first seen in [the evening's runs](../the-evening.md#where-the-time-goes), and an independent check of speed then reproduced it in rehearsals.
+It was first seen in [the evening's runs](../the-evening.md#where-the-time-goes), and an independent check of speed then reproduced it in rehearsals.
 
-## How it shows
+## How it showed
 Two of twelve real anchors with a mixture of experts verified almost no draft for about three minutes. In rehearsals whose passes vary by up to 15% at random, two seeds of twelve lost most of the peers' gain at p99.
 
-Bugs 1658 and 1659 may be the same fault, though neither was traced. In 1658 anchors went without useful peers for up to 27 s. In 1659 four streams once had a worse p99 with peers than with no drafts.
-
 ## Cause
-`follow_drift`, in `speculation/src/scheduler/cost.rs`, puts a fifth of each pass's error down to a change in the machine's speed, so the whole fit moves with the noise. In the check's rehearsals no seed lost the gain once that rule was off.
+There were two. The rule that followed drift took the fit's own errors for changes of speed, and so kept the fit from learning a mixture's curve. And noise could make peers seem to slow the anchor, after which they were rested, and the measurement was never revised.
 
-## The cure to try
-Follow drift more slowly: a smoothing of 0.05 mended both seeds. Or price drafts from neighbouring passes with and without them, which may also cure [bug 1581](bug-1581-some-drift-is-put-down-to-drafts.md). The tests of true drift must still pass.
+## Fix
+[One model](../one-model-of-cost.md) estimates the machine's speed together with the fit. The peers' effect on passes is measured with that model, and must exceed the machine's usual drift as well as its noise.
 
-## Test
-`an_anchor_whose_passes_vary_by_chance_keeps_most_of_its_peers_gain` is expected to fail. It rehearses one anchor with 32 streams and 40 honest peers, and compares medians. With the smoothing set to zero, the peers keep their gain in all four of its seeds.
+In bug 1658, real anchors dropped useful peers for up to 27 s while their prices swung. Both causes fit that, but those runs kept no log that could be replayed.
+In bug 1659, four streams once had a worse p99 with peers than with no drafts. Losing peers would not explain that, and it has not been traced.
+
+## Cost
+Peers that lengthen passes by little more than the machine's drift are no longer blamed for it.
+
+## Tests
+`an_anchor_whose_passes_vary_by_chance_keeps_most_of_its_peers_gain`, the rehearsals in `lab/tests/noisy_evening.rs`, and the replays of real passes in `scheduler/cost/replay_tests.rs`.

@@ -1,15 +1,18 @@
-# Bug 1770: questions on a long document pause every reply
+# Bug 1770: questions on a long document paused every reply
 
-This bug is open. It was found by an independent check of the engine.
+It was found by an independent check of the engine.
 
-## How it shows
+## How it showed
 A caller had a document of 60,000 tokens cached, and asked six questions of 3,000 tokens about it. Other callers' replies paused for up to 9 s. The passes ran so far over their expected time that healthy anchors were evicted.
 
 ## Cause
-A token deep in a text attends to all that precedes it, so it costs many times what an early token does. The cost model in `speculation/src/scheduler/cost.rs` has a term for tokens and one for context, and none for their product. So a chunk of prefill is sized as if it began a text.
+A token deep in a text attends to all that precedes it, so it costs many times what an early token does. The cost model had a term for tokens and one for context, and none for their product. So a chunk of prefill was sized as if it began a text.
 
-## The cure to try
-Add a term for each segment's tokens times its cached context, and size chunks by it. The prices of draft tokens, admission's estimate of the wait and the measure of an anchor's slowness need the same term.
+## Fix
+The model has [a term for attention to far context](../one-model-of-cost.md#a-tokens-price-by-its-context). Chunks, drafts, a pass's expected time, the reported backlog and the comparison of anchors' speeds all use it.
 
-## Test
-`a_question_on_a_long_cached_document_pauses_no_reply_for_two_seconds` is expected to fail. It runs the engine in virtual time, with a shorter document and dearer attention.
+## Cost
+A deep prompt is prefilled in more passes, so it waits longer for its first token while other replies are running.
+
+## Tests
+`a_question_on_a_long_cached_document_pauses_no_reply_for_two_seconds`, `a_token_deep_in_a_text_is_dear_until_a_pass_has_shown_its_price` and `a_long_document_is_prefilled_in_full_chunks_where_only_its_attention_costs_anything`.
