@@ -9,6 +9,7 @@ mod clients;
 mod disruption;
 mod events;
 mod peers;
+mod waits;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,8 +18,8 @@ use std::time::{Duration, Instant};
 use cost::Cost;
 use ledger::Unreplicated;
 use model::Model;
-use protocol::AnchorId;
 use protocol::drafting::{TicketKey, ToPeer};
+use protocol::{AnchorId, OwnedStream};
 use speculation::{Policy, TokenCounts};
 use stand_in::{Target, Weights};
 
@@ -29,9 +30,10 @@ pub use self::clients::Timing;
 pub use self::disruption::{Disruption, DisruptionKind};
 use self::events::{Event, EventQueue};
 use self::peers::Peers;
+pub use self::waits::Waits;
 use crate::fleet::Fleet;
 use crate::load::Traffic;
-use crate::workload::{Requests, Workload};
+use crate::workload::{Replay, Requests, Workload};
 
 const MAINTENANCE_PERIOD: Duration = Duration::from_millis(100);
 
@@ -40,7 +42,7 @@ const MAINTENANCE_PERIOD: Duration = Duration::from_millis(100);
 pub struct Rehearsal {
     /// How many anchors there are.
     pub anchors: usize,
-    /// When requests are sent. None is refused, however many are running.
+    /// When requests are sent. None is refused, unless a [`Variation`] says so.
     pub traffic: Traffic,
     /// What they are like.
     pub requests: Requests,
@@ -81,7 +83,11 @@ pub struct Outcome {
     pub messages_per_second: f64,
     /// Chats begun, warm-up included.
     pub chats: u64,
-    /// How many of them each class of the fleet read.
+    /// How many of the measured requests were refused.
+    pub refusals: usize,
+    /// The tokens that clients received in each whole second, from the start.
+    pub tokens: Vec<usize>,
+    /// How many of the chats each class of the fleet read.
     pub chats_read: Vec<u64>,
 }
 
@@ -90,10 +96,23 @@ struct Run {
     ledger: Unreplicated,
     /// When the ledger's leader last planned a round.
     last_round: Instant,
+    /// The requests that it has neither admitted nor refused, each with its client.
+    undecided: Vec<(usize, OwnedStream)>,
     clients: Clients,
     peers: Peers,
     events: EventQueue,
     counts: TokenCounts,
+    /// What each anchor's passes have taken so far.
+    waits: Vec<Waits>,
+}
+
+/// How a run differs from the usual one.
+#[derive(Clone, Debug, Default)]
+pub struct Variation {
+    /// The trace that gives the requests' lengths, and their times if the traffic is open.
+    pub replay: Option<Replay>,
+    /// The ledger refuses requests as a real one does, and their clients give up.
+    pub refuses: bool,
 }
 
 impl Rehearsal {
@@ -104,30 +123,50 @@ impl Rehearsal {
 
     /// The same, with peers that join only the first `favoured_anchors`, and stay where they have joined.
     pub fn run_with_drafts_for(&self, favoured_anchors: usize) -> Outcome {
-        self.play(favoured_anchors, None)
+        self.play(favoured_anchors, None, Variation::default())
     }
 
     /// The same, but each chat begins when it did in `other`, which had the same traffic. Clients that
     /// ask again as each reply ends would otherwise offer the faster run more requests.
     pub fn run_with_arrivals_of(&self, other: &Outcome, favoured_anchors: usize) -> Outcome {
-        self.play(favoured_anchors, Some(other.arrivals.clone()))
+        self.play(favoured_anchors, Some(other.arrivals.clone()), Variation::default())
     }
 
-    fn play(&self, favoured_anchors: usize, arrivals: Option<Vec<Duration>>) -> Outcome {
+    /// Runs with this variation, until the last measured stream has ended or been refused.
+    pub fn run_with(&self, variation: Variation) -> Outcome {
+        self.play(self.anchors, None, variation)
+    }
+
+    fn play(
+        &self,
+        favoured_anchors: usize,
+        arrivals: Option<Vec<Duration>>,
+        Variation { replay, refuses }: Variation,
+    ) -> Outcome {
         sandbox::disable();
         let start = Instant::now();
         let mut events = EventQueue::default();
         events.add(start, Event::Maintenance);
         let workload = Workload::new(Weights::built_in(), self.seed).with(self.requests);
+        let workload = replay.into_iter().fold(workload, Workload::replaying);
         let block_tokens = Target::new(Weights::built_in()).block_tokens() as u64;
         let mut run = Run {
-            ledger: Unreplicated::new(self.anchors as u32, block_tokens),
+            ledger: match refuses {
+                true => Unreplicated::refusing(
+                    self.anchors as u32,
+                    block_tokens,
+                    self.cost.cache_tokens as u64,
+                ),
+                false => Unreplicated::new(self.anchors as u32, block_tokens),
+            },
             last_round: start,
+            undecided: Vec::new(),
             anchors: (0..self.anchors).map(|index| self.anchor(index)).collect(),
             clients: Clients::new(self, workload, arrivals, start, &mut events),
             peers: Peers::new(self, favoured_anchors, start, &mut events),
             events,
             counts: TokenCounts::default(),
+            waits: vec![Waits::default(); self.anchors],
         };
         let mut now = start;
         while !run.clients.are_done() {
@@ -159,10 +198,9 @@ impl Run {
             Event::Ask(client) => {
                 let (request, assignment) = self.clients.ask(client, &mut self.events, now);
                 let elapsed = now - std::mem::replace(&mut self.last_round, now);
-                let owner = self.ledger.place(request, elapsed).expect("there is room for all");
-                let anchor = owner.0 as usize;
-                self.anchors[anchor].engine.take(assignment, now);
-                self.begin_pass(anchor, now);
+                self.ledger.submit(request, elapsed);
+                self.undecided.push((client, assignment));
+                self.hand_out_streams(now);
             }
             Event::PassEnds(anchor) => {
                 self.end_pass(anchor, now);
@@ -181,12 +219,26 @@ impl Run {
         }
     }
 
+    fn hand_out_streams(&mut self, now: Instant) {
+        for (client, stream) in std::mem::take(&mut self.undecided) {
+            match self.ledger.owner(stream.stream) {
+                None => self.undecided.push((client, stream)),
+                Some(Err(_)) => self.clients.give_up(client, &mut self.events, now),
+                Some(Ok(AnchorId(owner))) => {
+                    self.anchors[owner as usize].engine.take(stream, now);
+                    self.begin_pass(owner as usize, now);
+                }
+            }
+        }
+    }
+
     fn maintain(&mut self, now: Instant) {
         for (id, anchor) in (0..).map(AnchorId).zip(&mut self.anchors) {
             anchor.engine.tidy(now);
             self.ledger.hear_of_peers(id, anchor.load(), anchor.engine.peer_supply());
         }
         self.ledger.decide(now - std::mem::replace(&mut self.last_round, now));
+        self.hand_out_streams(now);
         self.peers.balance(&self.ledger.peer_shares(), &mut self.anchors, &mut self.events, now);
         self.events.add(now + MAINTENANCE_PERIOD, Event::Maintenance);
     }
@@ -206,9 +258,10 @@ impl Run {
             }
         }
         self.counts += progress.counts;
+        self.waits[index] += Waits::of_pass(&progress);
         self.ledger.hear(AnchorId(index as u32), anchor.load(), progress.verified.clone());
         for verified in progress.verified {
-            self.clients.receive(verified, &mut self.events, now);
+            self.clients.receive(verified, self.waits[index], &mut self.events, now);
         }
     }
 }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use protocol::serving::Refusal;
-use protocol::{AnchorId, Append, LoadReport, PeerShare, PeerSupply};
+use protocol::{AnchorId, Append, LoadReport, PeerShare, PeerSupply, StreamId};
 
 use crate::command::{Command, Heartbeat, Join, Load};
 use crate::placement::{Planner, Round};
@@ -16,33 +16,40 @@ use crate::{Policy, Settings, StreamRequest};
 /// More tokens of KV cache, and more bytes of storage, than any load will need.
 const AMPLE: u64 = 1 << 40;
 
-/// A ledger that applies every command at once. Its anchors have room and time for every stream. No
-/// stream is mirrored, so none migrates.
+/// A ledger that applies every command at once. No stream is mirrored, so none migrates.
 pub struct Unreplicated {
     state: State,
     planner: Planner,
 }
 
 impl Unreplicated {
-    /// A cluster that the anchors numbered from 0 to `anchors - 1` have joined.
+    /// A cluster that the anchors numbered from 0 to `anchors - 1` have joined. They have room and time
+    /// for every stream.
     pub fn new(anchors: u32, block_tokens: u64) -> Self {
+        let placement =
+            Policy { longest_queue: Duration::MAX, least_tokens_per_s: 0.0, ..Policy::default() };
+        Self::with(anchors, block_tokens, AMPLE, placement)
+    }
+
+    /// The same, but each anchor has `cache_tokens`, and requests are refused as in a real cluster.
+    pub fn refusing(anchors: u32, block_tokens: u64, cache_tokens: u64) -> Self {
+        Self::with(anchors, block_tokens, cache_tokens, Policy::default())
+    }
+
+    fn with(anchors: u32, block_tokens: u64, cache_tokens: u64, placement: Policy) -> Self {
         let settings = Settings {
             block_tokens,
             retention: Duration::from_secs(1),
             storage_bytes: AMPLE,
             tombstone_bytes: AMPLE,
-            placement: Policy {
-                longest_queue: Duration::MAX,
-                least_tokens_per_s: 0.0,
-                ..Policy::default()
-            },
+            placement,
             ..Settings::new(AnchorId(0), Default::default(), AMPLE)
         };
         let state = State::default().counted_in_blocks(block_tokens);
         let mut ledger = Self { state, planner: Planner::new(&settings) };
         for anchor in (0..anchors).map(AnchorId) {
             let table = Some(Default::default());
-            let join = Join { anchor, cache_tokens: AMPLE, table, ..Join::default() };
+            let join = Join { anchor, cache_tokens, table, ..Join::default() };
             ledger.apply(Command::Join(join));
         }
         ledger
@@ -83,18 +90,18 @@ impl Unreplicated {
         self.apply(Command::Decide(decisions));
     }
 
-    /// Submits a new stream, `elapsed` after the last round, and returns its owner.
-    pub fn place(
-        &mut self,
-        request: StreamRequest,
-        elapsed: Duration,
-    ) -> Result<AnchorId, Refusal> {
-        let stream = request.stream;
+    /// Submits a new stream, and plans a round `elapsed` after the last.
+    pub fn submit(&mut self, request: StreamRequest, elapsed: Duration) {
         self.apply(Command::Submit(request));
         self.decide(elapsed);
+    }
+
+    /// The owner of a stream that has been submitted, or `None` while it waits for room.
+    pub fn owner(&self, stream: StreamId) -> Option<Result<AnchorId, Refusal>> {
         match self.state.streams().get(stream) {
-            Some(Stream::Refused(refusal)) => Err(refusal.clone()),
-            _ => self.state.streams().describe(stream, None).map(|opened| opened.owner),
+            Some(Stream::Pending) => None,
+            Some(Stream::Refused(refusal)) => Some(Err(refusal.clone())),
+            _ => Some(self.state.streams().describe(stream, None).map(|opened| opened.owner)),
         }
     }
 

@@ -1,6 +1,7 @@
 //! `draftmesh rehearse`: what a fleet and a policy would gain, worked out in virtual time.
 
 use std::num::NonZero;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -11,9 +12,9 @@ use speculation::Policy;
 
 use crate::bench::{Arm, ttft_limits_ms};
 use crate::fleet::Fleet;
-use crate::load::Traffic;
-use crate::rehearsal::{Disruption, Outcome, Rehearsal, Timing};
-use crate::workload::Requests;
+use crate::load::{OPEN_WARM_UP_S, Traffic};
+use crate::rehearsal::{Disruption, Outcome, Rehearsal, Timing, Variation, Waits};
+use crate::workload::{Replay, Requests};
 
 #[derive(clap::Args)]
 pub(crate) struct Flags {
@@ -29,6 +30,12 @@ pub(crate) struct Flags {
     /// Open-loop arrivals at this many requests a second, in place of clients
     #[arg(long, value_name = "PER_SECOND", conflicts_with = "clients")]
     rate: Option<f64>,
+    /// Take arrival times and lengths from a trace, as `bench --replay` does
+    #[arg(long, value_name = "FILE", requires = "rate")]
+    replay: Option<PathBuf>,
+    /// Refuse the requests that a real cluster would refuse
+    #[arg(long)]
+    refuse: bool,
     /// The arms to compare with the no-peer arm
     #[arg(long, value_delimiter = ',', default_value = "mesh")]
     arm: Vec<Arm>,
@@ -93,13 +100,17 @@ pub(crate) fn run(flags: Flags) -> Result<()> {
         policy: Policy { self_draft: arm.self_drafts(), ..policy.clone() },
         ..plain.clone()
     };
+    let used = flags.streams + (OPEN_WARM_UP_S * flags.rate.unwrap_or_default()) as usize;
+    let replay = flags.replay.as_ref().map(|it| Replay::read(it, flags.seed, used)).transpose()?;
+    let variation = Variation { replay, refuses: flags.refuse };
+    let run = move |rehearsal: Rehearsal| rehearsal.run_with(variation.clone());
     if flags.json {
-        flags.arm.iter().for_each(|arm| println!("{}", figures(&rehearsal(arm).run(), &fleet)));
+        flags.arm.iter().for_each(|arm| println!("{}", figures(&run(rehearsal(arm)), &fleet)));
         return Ok(());
     }
-    let arms = flags.arm.iter().map(rehearsal);
-    let running: Vec<_> = arms.map(|arm| std::thread::spawn(move || arm.run())).collect();
-    let plain = plain.run();
+    let arms = flags.arm.iter().map(|arm| (rehearsal(arm), run.clone()));
+    let running: Vec<_> = arms.map(|(arm, run)| std::thread::spawn(move || run(arm))).collect();
+    let plain = run(plain);
     describe(Arm::NoPeers, &plain);
     for (&arm, running) in flags.arm.iter().zip(running) {
         let outcome = running.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
@@ -130,7 +141,10 @@ fn figures(outcome: &Outcome, fleet: &Fleet) -> Value {
         },
         "per_token_ms_in_each_second": outcome.seconds,
         "requests": outcome.chats,
-        "refusals": 0,
+        "tokens_in_each_second": outcome.tokens,
+        "refusals": outcome.refusals,
+        "typical_replies": waits(outcome, 0.45..=0.55),
+        "slowest_replies": waits(outcome, 0.99..=1.0),
         "draft_tokens_a_pass": {
             "accepted": each_pass(outcome, outcome.counts.draft_accepted),
             "accepted_from_anchor": each_pass(outcome, outcome.counts.own_accepted),
@@ -138,6 +152,27 @@ fn figures(outcome: &Outcome, fleet: &Fleet) -> Value {
         },
         "messages_per_second": outcome.messages_per_second,
         "chats_read": Value::from_iter(classes.zip(outcome.chats_read.iter().copied())),
+    })
+}
+
+/// What the replies between two quantiles of TPOT were like, and what each of their tokens waited for.
+fn waits(outcome: &Outcome, quantiles: RangeInclusive<f64>) -> Value {
+    let tpots = outcome.tpot_ms(*quantiles.start())..=outcome.tpot_ms(*quantiles.end());
+    let replies = Vec::from_iter(outcome.timings.iter().filter(|it| tpots.contains(&it.tpot_ms)));
+    let mean = |figure: &dyn Fn(&Timing) -> f64| {
+        replies.iter().map(|it| figure(it)).sum::<f64>() / replies.len() as f64
+    };
+    let a_token =
+        |part: fn(Waits) -> f64| mean(&|it| part(it.waits) / (it.reply_tokens - 1) as f64);
+    json!({
+        "prompt_tokens": mean(&|it| it.prompt_tokens as f64),
+        "reply_tokens": mean(&|it| it.reply_tokens as f64),
+        "per_token_ms": mean(&|it| it.tpot_ms),
+        "passes": a_token(|it| it.passes),
+        "prefill_ms": a_token(|it| it.prefill_ms),
+        "decoding_ms": a_token(|it| it.decoding_ms),
+        "verifying_ms": a_token(|it| it.verifying_ms),
+        "drafting_ms": a_token(|it| it.drafting_ms),
     })
 }
 

@@ -9,9 +9,9 @@ use protocol::{AccountId, Append, CacheScope, CallerId, OwnedStream, Privacy, St
 use stand_in::{Target, Weights};
 
 use super::events::{Event, EventQueue};
-use super::{Outcome, Rehearsal};
-use crate::load::{OPEN_WARM_UP_S, Traffic};
-use crate::workload::{CallerAttack, SampleRequest, Workload, arrivals};
+use super::{Outcome, Rehearsal, Waits};
+use crate::load::{OPEN_WARM_UP_S, PAUSE_AFTER_FAILURE, Traffic};
+use crate::workload::{CallerAttack, SampleRequest, Workload};
 
 /// Clients start one by one after this time, by which the first peers have passed their probes.
 const OPENING: Duration = Duration::from_secs(3);
@@ -35,6 +35,8 @@ pub struct Timing {
     pub ttft_ms: f64,
     /// The mean wait for each of the others.
     pub tpot_ms: f64,
+    /// What it waited for in that time.
+    pub waits: Waits,
 }
 
 impl Timing {
@@ -50,6 +52,8 @@ struct Client {
     asked: Instant,
     /// When its first and its latest tokens came.
     heard: Option<(Instant, Instant)>,
+    /// What its anchor's passes had taken by its first token.
+    earlier_waits: Option<Waits>,
     reply: Vec<Token>,
 }
 
@@ -70,6 +74,8 @@ pub(super) struct Clients {
     requests: u64,
     measured_chats: std::ops::Range<u64>,
     timings: Vec<Timing>,
+    /// The measured requests that were refused, and the later turns of their chats.
+    refusals: usize,
     /// The milliseconds waited and the tokens received, in each second from the start.
     seconds: Vec<(f64, usize)>,
     longest_gap: Duration,
@@ -88,8 +94,7 @@ impl Clients {
         let (clients, warm_up, arrivals) = match rehearsal.traffic {
             Traffic::Closed { clients, .. } => (clients, (clients + clients / turns) as u64, None),
             Traffic::Open { per_second, turns } => {
-                let times =
-                    arrivals(workload.seed(), per_second / turns as f64).map(|at| OPENING + at);
+                let times = workload.arrivals(per_second / turns as f64).map(|at| OPENING + at);
                 (1, (OPEN_WARM_UP_S * per_second) as u64, Some(Box::new(times) as Box<_>))
             }
         };
@@ -117,6 +122,7 @@ impl Clients {
             chats_begun: Vec::new(),
             measured_chats: warm_up..warm_up + streams.div_ceil(turns) as u64,
             timings: Vec::new(),
+            refusals: 0,
             seconds: Vec::new(),
             longest_gap: Duration::ZERO,
         }
@@ -170,7 +176,13 @@ impl Clients {
             privacy,
             ..OwnedStream::new(stream, prepared)
         };
-        self.slots[slot] = Some(Client { request, asked: now, heard: None, reply: Vec::new() });
+        self.slots[slot] = Some(Client {
+            request,
+            asked: now,
+            heard: None,
+            earlier_waits: None,
+            reply: Vec::new(),
+        });
         (submitted, owned)
     }
 
@@ -188,11 +200,30 @@ impl Clients {
         ends
     }
 
-    pub(super) fn receive(&mut self, verified: Append, events: &mut EventQueue, now: Instant) {
+    /// Ends the chat of a client whose request has been refused.
+    pub(super) fn give_up(&mut self, slot: usize, events: &mut EventQueue, now: Instant) {
+        let Client { request, .. } = self.slots[slot].take().expect("it has asked");
+        if self.measured_chats.contains(&request.number) {
+            self.refusals += self.turns - request.turn;
+        }
+        if self.arrivals.is_none() || slot < self.hostile_clients {
+            events.add(now + PAUSE_AFTER_FAILURE, Event::Ask(slot));
+        }
+    }
+
+    /// Takes in tokens from an anchor whose passes have taken `waits` so far.
+    pub(super) fn receive(
+        &mut self,
+        verified: Append,
+        waits: Waits,
+        events: &mut EventQueue,
+        now: Instant,
+    ) {
         let slot = slot_of(&verified);
         let client = self.slots[slot].as_mut().expect("tokens come only to those who asked");
         let (first, latest) = client.heard.unwrap_or((now, now));
         client.heard = Some((first, now));
+        let earlier_waits = *client.earlier_waits.get_or_insert(waits);
         client.reply.extend(&verified.tokens);
         if latest < now {
             let second = (now - self.start).as_secs() as usize;
@@ -220,12 +251,13 @@ impl Clients {
                 constrained: crate::workload::constraints::is_constrained(&client.request.chat),
                 ttft_ms: milliseconds(first - client.asked),
                 tpot_ms: milliseconds(now - first) / (client.reply.len() - 1) as f64,
+                waits: waits - earlier_waits,
             });
         }
     }
 
     pub(super) fn are_done(&self) -> bool {
-        self.timings.len()
+        self.timings.len() + self.refusals
             == (self.measured_chats.end - self.measured_chats.start) as usize * self.turns
     }
 
@@ -239,6 +271,8 @@ impl Clients {
         let steady = self.seconds.get((OPENING + RAMP_UP).as_secs() as usize..).unwrap_or_default();
         Outcome {
             timings: self.timings,
+            refusals: self.refusals,
+            tokens: self.seconds.iter().map(|it| it.1).collect(),
             chats: self.chats_begun.len() as u64,
             arrivals: self.chats_begun,
             windows: steady.chunks_exact(WINDOW_SECONDS).map(mean).collect(),

@@ -39,7 +39,8 @@ impl Replay {
         read().with_context(|| format!("cannot replay {}", path.display()))
     }
 
-    fn parse(csv: &str, seed: u64, requests: usize) -> Result<Self> {
+    /// The same for the text of such a file.
+    pub fn parse(csv: &str, seed: u64, requests: usize) -> Result<Self> {
         let (mut rows, mut previous) = (Vec::new(), None);
         let mut reader = ReaderBuilder::new();
         reader.has_headers(false).flexible(true).trim(Trim::All);
