@@ -72,6 +72,8 @@ pub(crate) mod passes {
     /// Chosen in rehearsals. The anchor's draft model reads a text as if it would use it for this many
     /// passes for each token of the reply's horizon. A window that is too narrow can never be widened.
     pub(crate) const PASSES_OF_USE: f32 = 3.0;
+    /// Chosen. The mean length of replies is taken over about this many.
+    pub(crate) const REPLIES_REMEMBERED: f32 = 256.0;
     /// Chosen in rehearsals. What it is worth to yield a token of which a peer was sure, if an ordinary
     /// token is worth 1.
     pub(crate) const SURE_WORTH: f32 = 0.4;
@@ -125,6 +127,30 @@ pub(crate) mod passes {
     /// Measured. At peak load an anchor fills blocks at a third of the speed at which it can prefill.
     /// A link that is slower than that cannot mirror them all.
     pub(crate) const SLOW_LINK_SHARE: f32 = 1.0 / 3.0;
+}
+
+/// How much later than with no drafts first tokens may come. The benchmark allows 75 ms or half as long again
+/// at the median, and a fifth longer for the slowest.
+pub(crate) mod first_tokens {
+    use crate::seconds::Seconds;
+
+    /// Chosen. Prompts are a burst while they would take longer than this by themselves, which is two of the
+    /// largest usual chunks.
+    pub(crate) const BURST_BACKLOG: Seconds = Seconds(0.5);
+    /// Chosen. A backlog that lasts for longer is an overload. Admission lets no request wait for over 5 s.
+    pub(crate) const LONGEST_BURST: Seconds = Seconds(8.0);
+    /// Chosen in rehearsals. A backlog's last prompts may wait for this share longer. The rest of the fifth
+    /// covers what the estimate leaves out.
+    pub(crate) const BURST_DELAY: f32 = 0.15;
+    /// Chosen. All of that delay is allowed if streams gain this many tokens a pass, and none if they gain one.
+    pub(crate) const FULL_DELAY_TOKENS: f32 = 1.5;
+    /// Chosen in rehearsals. Outside bursts, passes may take this many times as long as with no drafts.
+    pub(crate) const LONGER_TIMES: f32 = 1.35;
+    /// Derived. They may also take this much longer, since a prompt waits for about two of them.
+    pub(crate) const LONGER_BY: Seconds = Seconds(0.035);
+    /// Chosen in rehearsals. Where passes take longer, streams rest in one that has prompts, if it then
+    /// yields this share of what it would have.
+    pub(crate) const HURRIED_YIELD: f32 = 0.8;
 }
 
 /// How the anchor drafts from text that repeats within a chat.

@@ -1,7 +1,7 @@
 //! What the latest passes have been like.
 
 use super::pass_time::{PassTime, PerToken};
-use crate::constants::passes::SMOOTHING;
+use crate::constants::passes::{REPLIES_REMEMBERED, SMOOTHING};
 use crate::seconds::Seconds;
 use crate::verify::TokenCounts;
 
@@ -25,6 +25,27 @@ pub(super) struct Averages {
     pub(super) context: f32,
     /// The TPOT that streams would have with no drafts.
     pub(super) baseline: Seconds,
+    pub(super) replies: ReplyLengths,
+}
+
+/// How long replies have lately been. The first to end are the shortest, so tokens are counted as they are
+/// made, and not as their replies end.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct ReplyLengths {
+    tokens: f32,
+    ends: f32,
+}
+
+impl ReplyLengths {
+    pub(super) fn note_end(&mut self) {
+        let kept = 1.0 - REPLIES_REMEMBERED.recip();
+        (self.tokens, self.ends) = (self.tokens * kept, self.ends * kept + 1.0);
+    }
+
+    /// The share by which they fall short of so many `tokens`. One reply of that length is assumed.
+    pub(super) fn shortfall(&self, tokens: f32) -> f32 {
+        (1.0 - (self.tokens / tokens + 1.0) / (self.ends + 1.0)).max(0.0)
+    }
 }
 
 impl Averages {
@@ -67,6 +88,7 @@ impl Averages {
         // Peers are valued by how much they can draft during a usual pass. One long prompt must not
         // make them look useful where most passes are too short for them.
         let pass = decoding + time.prefill.min(self.pass.max(decoding) * 2.0);
+        self.replies.tokens += (counts.decode + counts.draft_accepted) as f32;
         self.passes = self.passes.saturating_add(1);
         let rate = SMOOTHING.max(1.0 / self.passes as f32);
         let mix = |mean: &mut f32, latest: f32| *mean += rate * (latest - *mean);

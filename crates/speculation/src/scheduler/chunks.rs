@@ -9,6 +9,9 @@ use crate::constants::passes::{LONGEST_PASS, LONGEST_PREFILL};
 use crate::seconds::Seconds;
 use crate::stream::{Stream, Streams};
 
+/// The streams whose prefill can go on, each with the most tokens that it may have now.
+type Waiting<'a> = [(&'a Stream, usize)];
+
 impl Scheduler {
     /// The streams whose prompts the next pass works on, and how many tokens of each.
     pub(super) fn prefill_chunks<'a>(
@@ -33,16 +36,47 @@ impl Scheduler {
             decoding.map(|it| (slack::saved(&it.timing) / self.cost.prefill_token()) as usize);
         let most = spare.min().map(|spare| chunk(self.usual.unaided_tokens_each()) + spare);
         let tokens = chunk(self.usual.tokens_each).min(most.unwrap_or(usize::MAX));
-        // A short chunk limits pauses, but must not starve prompts. Nor should it be mostly overhead,
-        // unless a longer one would pause replies for too long.
-        let is_decoding = streams.values().any(Stream::is_decoding);
-        let room = if is_decoding { LONGEST_PASS - rest_of_pass } else { Seconds::FOREVER };
-        let longest = LONGEST_PREFILL.max(rest_of_pass).max(room.min(self.cost.overhead() * 2.0));
-        let usual = (longest / self.cost.prefill_token()).ceil() as usize;
-        let tokens = tokens.min(prefill::most_tokens(&waiting, usual));
+        let tokens = tokens.min(self.largest_chunk(streams, &waiting, rest_of_pass));
+        let tokens = tokens.min(self.paced_chunk(streams, &waiting).unwrap_or(usize::MAX));
+        let tokens = match self.first_tokens.are_passes_too_long() {
+            true => prefill::with_any_short_remainder(&waiting, tokens),
+            false => tokens,
+        };
         let tokens = tokens.min(self.cost.largest_safe_pass()).min(self.policy.prefill_tokens);
         self.sampling.limit_first_tokens(&mut waiting, streams, rest_of_pass);
         prefill::share(waiting, tokens)
+    }
+
+    /// A short chunk limits pauses, but must not starve prompts. Nor should it be mostly overhead, unless
+    /// a longer one would pause replies for too long.
+    fn largest_chunk(&self, streams: &Streams, waiting: &Waiting, rest_of_pass: Seconds) -> usize {
+        let is_decoding = streams.values().any(Stream::is_decoding);
+        let room = if is_decoding { LONGEST_PASS - rest_of_pass } else { Seconds::FOREVER };
+        let longest = LONGEST_PREFILL.max(rest_of_pass).max(room.min(self.cost.overhead() * 2.0));
+        prefill::most_tokens(waiting, (longest / self.cost.prefill_token()).ceil() as usize)
+    }
+
+    /// The most that a pass prefills beside drafts, [for the sake](super::first_tokens) of the replies that are
+    /// running. Streams that have moved here are not held back.
+    fn paced_chunk(&self, streams: &Streams, waiting: &Waiting) -> Option<usize> {
+        if !streams.values().any(Stream::is_decoding)
+            || waiting.iter().any(|it| it.0.is_recovering())
+        {
+            return None;
+        }
+        let (token, tokens_each) = (self.cost.prefill_token(), self.usual.tokens_each);
+        let most = self.first_tokens.most_prefill(tokens_each, |rest_of_pass| {
+            let chunk = prefill::chunk(waiting, rest_of_pass / token);
+            token * chunk.min(self.largest_chunk(streams, waiting, rest_of_pass)) as f32
+        })?;
+        // A small backlog is not paced, and nor is a CPU's, whose chunks are no longer than the rest of a pass.
+        Some((most.max(self.usual.decoding * tokens_each) / token) as usize)
+    }
+
+    /// Notes how much prefill could go on now.
+    pub(super) fn note_backlog(&mut self, streams: &Streams, now: Instant) {
+        let tokens: usize = prefill::in_turn(streams, now).iter().map(|it| it.1).sum();
+        self.first_tokens.note_backlog(self.cost.prefill_token() * tokens as f32);
     }
 
     /// Streams that have moved here are paused until the next pass ends. This is how much drafts may

@@ -51,6 +51,7 @@ impl Scheduler {
         }
         if counts.decode > 0 && self.cost.is_settled() {
             self.usual.add(counts, weighted_tokens, &time);
+            self.first_tokens.add(&time);
         }
         time
     }

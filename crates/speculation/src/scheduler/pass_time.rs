@@ -14,6 +14,8 @@ pub(crate) struct PassTime {
     elapsed: Seconds,
     /// What the pass would have taken with neither prefill nor drafts.
     pub(super) plain: Seconds,
+    /// The same, if no stream had rested.
+    pub(super) undrafted: Seconds,
     /// What its prefill added.
     pub(super) prefill: Seconds,
     /// What its draft tokens were expected to add.
@@ -87,6 +89,7 @@ impl PassTime {
         Self {
             elapsed,
             plain,
+            undrafted: plain + spared,
             prefill,
             drafts_expected,
             overrun: (verifying - drafts_expected).max(Seconds::ZERO),

@@ -3,7 +3,9 @@
 use std::time::Instant;
 
 use super::{Scheduler, delayed, fairness};
-use crate::constants::passes::{FURTHEST_TAIL, LEAST_NET_SHARE, SMOOTHING};
+use crate::constants::passes::{
+    FURTHEST_TAIL, HORIZON_TOKENS, LEAST_NET_SHARE, PASSES_OF_USE, SMOOTHING,
+};
 use crate::stream::{Stream, Streams};
 
 impl Scheduler {
@@ -16,6 +18,7 @@ impl Scheduler {
             false => FURTHEST_TAIL,
         };
         self.tail += SMOOTHING * (tail - self.tail);
+        self.draft_passes.shortfall = self.usual.replies.shortfall(HORIZON_TOKENS * PASSES_OF_USE);
         let mean_weight = self.weight_of_all(streams, now) / delayed(streams).count().max(1) as f32;
         self.prefill_weight = mean_weight * self.usual.prefill_share();
     }

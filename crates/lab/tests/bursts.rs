@@ -1,0 +1,76 @@
+//! Rehearsals of one anchor under bursts of prompts, and in an overload.
+
+use std::path::Path;
+use std::time::Duration;
+
+use cost::Cost;
+use draftmesh_lab::bench::ttft_limits_ms;
+use draftmesh_lab::fleet::Fleet;
+use draftmesh_lab::load::Traffic;
+use draftmesh_lab::rehearsal::{Outcome, Rehearsal, Variation};
+use draftmesh_lab::workload::{Replay, Requests};
+use speculation::Policy;
+
+/// Runs an anchor with no drafts, and then one with the default settings and a third of the usual fleet.
+fn compare(
+    per_second: f64,
+    streams: usize,
+    requests: Requests,
+    variation: &Variation,
+) -> [Outcome; 2] {
+    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../benchmark/fleet-600.json");
+    let mut fleet = Fleet::read(&file).unwrap();
+    fleet.peers.iter_mut().for_each(|class| class.count /= 3);
+    [None, Some(fleet)].map(|fleet| {
+        let rehearsal = Rehearsal {
+            anchors: 1,
+            traffic: Traffic::Open { per_second, turns: 1 },
+            requests,
+            streams,
+            policy: Policy { self_draft: fleet.is_some(), ..Policy::default() },
+            fleet,
+            fleet_delay: Duration::ZERO,
+            disruptions: Vec::new(),
+            cost: Cost::reference(),
+            measured: None,
+            seed: 1,
+        };
+        rehearsal.run_with(variation.clone())
+    })
+}
+
+fn ttft_ms(outcome: &Outcome) -> [f64; 3] {
+    [0.5, 0.9, 0.99].map(|share| outcome.quantile(share, |it| Some(it.ttft_ms)))
+}
+
+#[test]
+fn short_replies_in_a_burst_of_long_prompts_gain_and_first_tokens_stay_within_the_rule() {
+    // In every 20 s there are 70 chats, and 30 long prompts that come within a second.
+    let chats = (0..70).map(|it| (f64::from(it) / 3.5, 200, 250));
+    let burst = (0..30).map(|it| (10.0 + f64::from(it) / 30.0, 1_000 + 60 * it, 16 + it % 8 * 4));
+    let mut rows = Vec::from_iter(chats.chain(burst));
+    rows.sort_by(|a, b| a.0.total_cmp(&b.0));
+    let lines = rows.iter().map(|(time, prompt, reply)| format!("{time},{prompt},{reply}\n"));
+    let replay = Replay::parse(&String::from_iter(lines), 1, rows.len()).unwrap();
+    let variation = Variation { replay: Some(replay), refuses: true };
+
+    let [plain, both] = compare(5.0, 300, Requests::default(), &variation);
+    let speed_up = plain.tpot_ms(0.99) / both.tpot_ms(0.99);
+    let (waits, limits) = (ttft_ms(&both), ttft_limits_ms(ttft_ms(&plain)));
+    assert!(speed_up > 2.2, "the slowest replies gained {speed_up:.2}");
+    assert!(waits.iter().zip(limits).all(|(&it, most)| it <= most), "{waits:.0?}, {limits:.0?}");
+    assert_eq!(both.refusals, 0);
+}
+
+/// Bug 1769.
+#[test]
+fn in_a_lasting_overload_of_short_replies_the_default_serves_as_many_as_no_drafts() {
+    let requests = Requests { max_reply_tokens: Some(32), ..Requests::default() };
+    let variation = Variation { replay: None, refuses: true };
+    let [plain, both] = compare(100.0, 4_000, requests, &variation);
+    let served = both.timings.len() as f64 / plain.timings.len() as f64;
+    let slowdown = both.tpot_ms(0.99) / plain.tpot_ms(0.99);
+    assert!(plain.refusals > 1_000, "this is no overload");
+    assert!(served > 0.99, "it served {served:.3} times as many requests");
+    assert!(slowdown < 1.01, "its slowest replies took {slowdown:.3} times as long");
+}
