@@ -28,8 +28,8 @@ pub(crate) mod passes {
     pub(crate) const TAIL_QUANTILE: f32 = 0.9;
     /// Chosen in rehearsals. That TPOT is taken to be at least this many times the typical one.
     pub(crate) const NEAREST_TAIL: f32 = 1.03;
-    /// Chosen in rehearsals. It is taken to be at most this many times the typical one.
-    pub(crate) const FURTHEST_TAIL: f32 = 1.06;
+    /// Chosen. It is taken to be at most this many times the typical one.
+    pub(crate) const FURTHEST_TAIL: f32 = 1.1;
     /// Bound. A pass scores at most this many tokens of echoed prompts. Each needs a row of logits, which takes up to
     /// 1 MiB.
     pub(crate) const SCORED_TOKENS: usize = 128;
