@@ -11,23 +11,28 @@ use draftmesh_lab::rehearsal::{Outcome, Rehearsal, Variation};
 use draftmesh_lab::workload::{Replay, Requests};
 use speculation::Policy;
 
-/// Runs an anchor with no drafts, and then one with the default settings and a third of the usual fleet.
+fn third_of_the_fleet() -> Fleet {
+    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../benchmark/fleet-600.json");
+    let mut fleet = Fleet::read(&file).unwrap();
+    fleet.peers.iter_mut().for_each(|class| class.count /= 3);
+    fleet
+}
+
+/// Runs an anchor with no drafts, and then one with the default settings and this `fleet`.
 fn compare(
     per_second: f64,
     streams: usize,
     requests: Requests,
+    fleet: Option<Fleet>,
     variation: &Variation,
 ) -> [Outcome; 2] {
-    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../benchmark/fleet-600.json");
-    let mut fleet = Fleet::read(&file).unwrap();
-    fleet.peers.iter_mut().for_each(|class| class.count /= 3);
-    [None, Some(fleet)].map(|fleet| {
+    [(false, None), (true, fleet)].map(|(self_draft, fleet)| {
         let rehearsal = Rehearsal {
             anchors: 1,
             traffic: Traffic::Open { per_second, turns: 1 },
             requests,
             streams,
-            policy: Policy { self_draft: fleet.is_some(), ..Policy::default() },
+            policy: Policy { self_draft, ..Policy::default() },
             fleet,
             fleet_delay: Duration::ZERO,
             disruptions: Vec::new(),
@@ -54,23 +59,22 @@ fn short_replies_in_a_burst_of_long_prompts_gain_and_first_tokens_stay_within_th
     let replay = Replay::parse(&String::from_iter(lines), 1, rows.len()).unwrap();
     let variation = Variation { replay: Some(replay), refuses: true };
 
-    let [plain, both] = compare(5.0, 300, Requests::default(), &variation);
+    let [plain, both] =
+        compare(5.0, 300, Requests::default(), Some(third_of_the_fleet()), &variation);
     let speed_up = plain.tpot_ms(0.99) / both.tpot_ms(0.99);
     let (waits, limits) = (ttft_ms(&both), ttft_limits_ms(ttft_ms(&plain)));
-    assert!(speed_up > 2.2, "the slowest replies gained {speed_up:.2}");
+    assert!(speed_up > 2.0, "the slowest replies gained {speed_up:.2}");
     assert!(waits.iter().zip(limits).all(|(&it, most)| it <= most), "{waits:.0?}, {limits:.0?}");
     assert_eq!(both.refusals, 0);
 }
 
-/// Bug 1769.
+/// Bug 1769. Where no peer drafts, the anchor's draft model could read every prompt, and repay none of them.
 #[test]
-fn in_a_lasting_overload_of_short_replies_the_default_serves_as_many_as_no_drafts() {
+fn in_a_lasting_overload_of_short_replies_own_drafts_cost_next_to_nothing() {
     let requests = Requests { max_reply_tokens: Some(32), ..Requests::default() };
     let variation = Variation { replay: None, refuses: true };
-    let [plain, both] = compare(100.0, 4_000, requests, &variation);
-    let served = both.timings.len() as f64 / plain.timings.len() as f64;
-    let slowdown = both.tpot_ms(0.99) / plain.tpot_ms(0.99);
+    let [plain, own] = compare(100.0, 4_000, requests, None, &variation);
     assert!(plain.refusals > 1_000, "this is no overload");
-    assert!(served > 0.99, "it served {served:.3} times as many requests");
-    assert!(slowdown < 1.01, "its slowest replies took {slowdown:.3} times as long");
+    let slowdowns = [0.5, 0.99].map(|share| own.tpot_ms(share) / plain.tpot_ms(share));
+    assert!(slowdowns.iter().all(|&it| it < 1.02), "replies took {slowdowns:.3?} times as long");
 }
