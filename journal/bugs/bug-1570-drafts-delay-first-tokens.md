@@ -1,17 +1,22 @@
-# Bug 1570: drafts delay first tokens by more than the benchmark allows
+# Bug 1570: drafts delayed first tokens by more than the benchmark allows
 
-This bug is open. It was found in [the runs for release 0.4](../release-runs-0.4.md).
+It was found in [the runs for release 0.4](../release-runs-0.4.md).
 
-## How it shows
-In `trace-peak` the median TTFT was 282 ms, against 185 with no drafts and a limit of 278. A rehearsal of that scenario with seed 1 gives 285 against 185.
-
-Bug 1654 is the like with real peers: the p99 of TTFT was 1.22 to 1.30 times that with no drafts, where 1.2 is allowed.
+## How it showed
+In `trace-peak` the median TTFT was 282 ms, against 185 with no drafts and a limit of 278. Rehearsals gave 300 against 183.
 
 ## Cause
-It has not been traced. The likely cause is that drafts lengthen every pass, so a new prompt waits longer for the running pass and for each of its own chunks. Nothing in the scheduler compares TTFT with what it would be without drafts.
+A prompt waits for about two passes. With two tokens a pass, each pass has twice as many prompts, and where those are long it took 1.6 times as long. A prompt that shared a chunk with another was also often split, and waited for a third pass.
 
-## The cure to try
-Charge the waiting prompts' delay to the drafts that cause it, and give a pass fewer drafts while a prompt is near its limit.
+## Rule and fix
+The anchor compares its usual pass with what that would take with no drafts (`scheduler/first_tokens.rs`). While it is over 1.35 times as long, and 35 ms longer, streams that are ahead rest more readily in passes that have a prompt, and a chunk takes the short remainder of any prompt.
+[The journal](../the-tail-under-bursts.md#first-tokens-beside-long-prompts) has the options and the figures.
+
+## Cost
+About 1% of the median TPOT in `trace-peak`, and nothing at its p99.
+
+## Bug 1654 is still open
+With real peers, the p99 of TTFT was 1.22 to 1.30 times that with no drafts, where 1.2 is allowed. On a CPU a long prompt takes several passes, whose chunks are already as large as a failover allows, so the cause there is not this one. We did not measure it again.
 
 ## Test
-`drafts_delay_the_first_tokens_of_long_prompts_at_the_peak_no_more_than_the_benchmark_allows` is expected to fail. It rehearses one anchor's third of the scenario, and checks the limits at p50, p90 and p99. It does not run the real model of bug 1654.
+`drafts_delay_the_first_tokens_of_long_prompts_at_the_peak_no_more_than_the_benchmark_allows` rehearses one anchor's third of the scenario, and checks the limits at p50, p90 and p99.
