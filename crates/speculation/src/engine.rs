@@ -39,6 +39,8 @@ pub struct Progress {
     pub counts: TokenCounts,
     /// Where the pass's time went, for the operator's dashboard.
     pub time_use: TimeUse,
+    /// Its time without the scoring of echoes and the attention to far context, by which anchors can be compared.
+    pub ordinary_time: Duration,
 }
 
 /// Call [`plan`](Self::plan), start the pass, call [`dispatch`](Self::dispatch), and hand the
@@ -279,19 +281,21 @@ impl Engine {
         }
         let work: Duration = outcomes.iter().map(|outcome| outcome.time).sum();
         self.scheduler.sampling.record(work.into(), sampling.into());
-        let (mut verified, mut counts) = (Vec::new(), TokenCounts::default());
-        let (mut own_tokens, mut suppliers) = (Vec::new(), Vec::new());
+        let (mut counts, mut sources) = (TokenCounts::default(), Vec::new());
+        let mut verified = Vec::with_capacity(outcomes.len());
+        let mut own_tokens = Vec::with_capacity(outcomes.len());
+        let mut suppliers = Vec::with_capacity(outcomes.len());
         let (mut weight, mut weighted_tokens) = (f32::MIN_POSITIVE, 0.0);
-        for ((segment, part), outcome) in plan.batch.iter().zip(&plan.parts).zip(outcomes) {
+        for ((segment, part), mut outcome) in plan.batch.iter().zip(&plan.parts).zip(outcomes) {
             if part.echo.is_some() {
                 counts.add(segment, &[]);
                 continue;
             }
             weight += part.weight * f32::from(segment.samples);
             weighted_tokens += part.weight * outcome.tokens.len() as f32;
-            let sources: Vec<_> =
-                outcome.path.iter().map(|&draft| source_of(part.peers[draft])).collect();
-            let path = outcome.path.clone();
+            let path = std::mem::take(&mut outcome.path);
+            sources.clear();
+            sources.extend(path.iter().map(|&draft| source_of(part.peers[draft])));
             let gained = self.advance_stream(part, segment, outcome, &sources, now);
             let accepted = gained.as_ref().map_or(0, |it| it.tokens.len().saturating_sub(1));
             counts.add(segment, &sources[..accepted]);
@@ -332,7 +336,8 @@ impl Engine {
         self.cap.count_pass();
         self.speed_up.without_drafts += time_use.waited_without_drafts as f32;
         self.speed_up.taken += time_use.waited as f32;
-        Progress { verified, suppliers, counts, time_use }
+        let ordinary_time = elapsed.mul_f32(self.scheduler.ordinary_share(&counts));
+        Progress { verified, suppliers, counts, time_use, ordinary_time }
     }
 
     fn advance_stream(
@@ -386,8 +391,9 @@ impl Engine {
     /// since the engine does not time them.
     pub fn load(&self) -> LoadReport {
         let waiting = self.streams.values().filter(|stream| !stream.is_decoding());
-        let backlog: usize = waiting.map(|stream| stream.tokens_to_prefill(&self.cache)).sum();
-        let (prefill_backlog_tokens, speed_up) = (backlog as u32, self.speed_up);
+        let backlog: usize = waiting.map(|it| self.scheduler.prefill_left(it, &self.cache)).sum();
+        let (prefill_backlog_tokens, speed_up) =
+            (backlog.min(u32::MAX as usize) as u32, self.speed_up);
         LoadReport { prefill_backlog_tokens, speed_up, ..self.scheduler.speeds() }
     }
 

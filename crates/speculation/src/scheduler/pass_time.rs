@@ -14,6 +14,8 @@ pub(crate) struct PassTime {
     elapsed: Seconds,
     /// What the pass would have taken with neither prefill nor drafts.
     pub(super) plain: Seconds,
+    /// The same, if no stream had rested.
+    pub(super) undrafted: Seconds,
     /// What its prefill added.
     pub(super) prefill: Seconds,
     /// What its draft tokens were expected to add.
@@ -67,7 +69,7 @@ impl PassTime {
         };
         // With no drafts, the streams that rested would have been in the pass.
         let (streams, context) = (counts.streams(), counts.context + counts.resting_context);
-        let spared = cost.time(PassShape { tokens: streams, prefill: 0, streams, context }) - plain;
+        let spared = cost.time(PassShape::plain(streams, context)) - plain;
         // Without drafts, replies would finish more slowly and fewer new prompts would arrive in
         // each pass, so the baseline is charged less prefill.
         let baseline_prefill = prefill * usual.passes;
@@ -87,6 +89,7 @@ impl PassTime {
         Self {
             elapsed,
             plain,
+            undrafted: plain + spared,
             prefill,
             drafts_expected,
             overrun: (verifying - drafts_expected).max(Seconds::ZERO),
@@ -159,6 +162,8 @@ mod tests {
         context: 0,
         resting: 0,
         resting_context: 0,
+        prompt_pairs: 0,
+        draft_pairs: 0,
     };
 
     /// The anchor's draft model took 8 ms before it, 2 of them after peers' tokens. Streams usually gain 4
