@@ -37,6 +37,7 @@ The other entries follow by topic, and those whose design has been superseded sa
 - [release-runs-0.4.md](release-runs-0.4.md): every run behind the figures of release 0.4, beside 0.3 and the first version, and the checks of its packages and of earlier bugs.
 - [release-runs.md](release-runs.md): every run behind the figures of release 0.2, and each target. **Superseded** by [docs/results.md](../docs/results.md).
 - [where-the-time-goes.md](where-the-time-goes.md): the main job at full size beside its limit, what the anchors spend their time on, and why the slowest streams are slowest.
+- [where-the-time-goes-in-0.5.md](where-the-time-goes-in-0.5.md): the same table before and after the work on speed for release 0.5, beside release 0.4.0.
 - [scaling.md](scaling.md): the bottlenecks that appeared when the cluster grew to 30 anchors.
 - [results.md](results.md): the benchmark's results on the way to release 0.2. **Superseded** by [docs/results.md](../docs/results.md).
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what the fixes after efa2275 cost in speed and behaviour.
@@ -55,6 +56,8 @@ The other entries follow by topic, and those whose design has been superseded sa
 - [relief.md](relief.md): how replies that end early pay for more drafts beside new streams, and the targets that are still missed.
 - [bounding-own-drafts.md](bounding-own-drafts.md): holding the anchor's own drafts to every stream's slack, without starving them.
 - [noisy-passes.md](noisy-passes.md): why a busy CPU anchor verified almost no drafts.
+- [one-model-of-cost.md](one-model-of-cost.md): how the machine's speed, a token's context and the peers' gain are estimated, and what a real anchor's log showed.
+- [the-tail-under-bursts.md](the-tail-under-bursts.md): what the slowest replies wait for under bursts and long prompts, and how prefill is paced by the rule on first tokens.
 - [private-bursts.md](private-bursts.md): how private streams seemed to break promise 4 for short replies, and the bug in the rehearsal behind that.
 - [costly-drafts.md](costly-drafts.md): promise 4 when drafts suddenly cost ten times more, and what no scheduler can do about it.
 - [prompt-lookup.md](prompt-lookup.md): drafting from text that repeats within a chat.
@@ -81,6 +84,8 @@ The other entries follow by topic, and those whose design has been superseded sa
 - [real-peers-under-load.md](real-peers-under-load.md): the most that drafts can gain on a CPU, why honest peers were quarantined, and a whole evening with a real model.
 - [tracing-real-peers.md](tracing-real-peers.md): why drafts stopped at 128 streams, three causes of wrong quarantines, and the cures for preempted threads that failed.
 - [the-evening.md](the-evening.md): what real peers gain on the release, on three anchors with liars and a failover, and where the rest of the time goes.
+- [the-evening-in-0.5.md](the-evening-in-0.5.md): the evening with real peers again, taking turns with release 0.4.0 on the same machines.
+- [the-ceiling.md](the-ceiling.md): why even free drafts miss the evening's ceiling, wider trees, and the choices of drafts that gained nothing.
 - [peers-beside-a-mixture.md](peers-beside-a-mixture.md): what real peers gain beside a mixture of 30B, and how a machine's drift priced drafts out of its passes.
 
 ## The CPU backend
@@ -92,6 +97,8 @@ The other entries follow by topic, and those whose design has been superseded sa
 - [long-contexts.md](long-contexts.md): sharing one long text's attention among all the threads, with the same bits.
 - [experts-steps.md](experts-steps.md): where a mixture's pass goes, its router and its buffers, and what did not help.
 - [further-tokens.md](further-tokens.md): a mixture's pass with draft trees, step by step beside its limit, and why AVX2 cannot come within a quarter of that.
+- [streaming-weights.md](streaming-weights.md): a mixture's pass with AVX-512 beside its limit, the prefetches that shortened it, and why two halves of a batch would gain little.
+- [attention-overheads.md](attention-overheads.md): what attention costs besides its products, four changes that cut it, and the lead over llama.cpp with AVX-512.
 - [rotated-weights.md](rotated-weights.md): the 8-bit format of converted models, its kernels, and how near they come to the processor's limit.
 - [sharing-a-pass.md](sharing-a-pass.md): why a pass's threads are no longer rayon's.
 - [four-bit-weights.md](four-bit-weights.md): the 4-bit format of large targets, the few neurons that caused a third of its error, and why further tokens are no cheaper.
@@ -132,6 +139,7 @@ The other entries follow by topic, and those whose design has been superseded sa
 
 ## Placement and failover
 - [placing-by-tpot.md](placing-by-tpot.md): one estimate for where streams and good peers go; private chats, restarted anchors and a first terminal.
+- [uneven-anchors.md](uneven-anchors.md): why most of the real evening's tail lay between its anchors, and how peers and streams are now shared by true speeds.
 - [least-speed.md](least-speed.md): why replies were slow under overload, admitting streams by the time that they cost, and waiting briefly for room.
 - [slow-anchors.md](slow-anchors.md): measuring each anchor's speed, and giving a slow one less work.
 - [metering.md](metering.md): limiting the bytes that each account can store, bounding uncommitted tokens, and finding a stream that crashes its anchors.

@@ -34,6 +34,9 @@ These are TPOTs in ms, as means of four seeds, with 300 replies each.
 The bend and the longer mean gain little by themselves. They are what lets a small difference be believed.
 **The arm with no drafts gains too,** so the speed-up at p99 rises only from 1.14 to 1.25, while the p99 itself falls by 14%.
 
+Four fresh seeds then compared the starting point with these changes, [the wider trees](the-ceiling.md#peers-lose-the-token-that-they-did-not-foresee) and [the one factor for a machine's speed](one-model-of-cost.md) together.
+With drafts, the p99 fell from 341 ms (318 to 366) to 287 (282 to 298), and the median from 286 to 267. With none, the p99 fell from 388 to 372. So the speed-up at p99 rose from 1.14 to 1.30.
+
 ## What made no difference
 Each of these was within the seeds' own range, of 297 to 307 ms.
 

@@ -723,7 +723,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1551](bug-1551-rows-are-short-beyond-1000-keys.md): beyond 1,000 keys in a day, a key's row in `usage` was short, and did not say so.
 - [1530 and 1531](bug-1530-doctor-and-dashboard-mislead.md): `doctor`'s requests counted as failures, and small faults of the dashboard.
 - [1580](bug-1580-terminals-stay-with-another-anchor.md): terminals that once missed their branch's anchor keep serving through another.
-- [1581](bug-1581-some-drift-is-put-down-to-drafts.md): some of a machine's drift is still put down to drafts.
+- [1581](bug-1581-some-drift-is-put-down-to-drafts.md): some of a machine's drift was put down to drafts.
 - [1582](bug-1582-a-damaged-pdf-lost-words.md): a PDF file that was cut short was accepted, with words missing.
 - [1583](bug-1583-an-old-gateway-erased-the-terms.md): saving the page at a gateway of 0.3 erased the terms of use.
 - [1584](bug-1584-a-request-is-cancelled-as-its-cluster-becomes-a-cell.md): a request can be cancelled if an anchor fails just as its cluster becomes a cell.
@@ -736,6 +736,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1511](bug-1511-up-cannot-start-two-lone-cells.md): `up` cannot start two cells of one anchor each (open).
 - [1552](bug-1552-busy-anchors-admit-and-drop-terminals.md): busy anchors admit and drop terminals without end.
 - [1570](bug-1570-drafts-delay-first-tokens.md): drafts delay first tokens by more than the benchmark allows.
+- [1571](bug-1571-queue-at-the-anchor-with-the-peers.md): prompts queued at the one anchor that had peers.
 - [1600](bug-1600-trimmed-chat-reached-peers.md): a private chat reached peers once its application trimmed it.
 - [1601](bug-1601-paused-chat-reached-peers.md): a private chat reached peers after a pause of a day.
 - [1602](bug-1602-an-old-gateway-takes-prompts-back.md): one gateway of 0.3 took every gateway back to the old prompts.
@@ -900,3 +901,4 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [2085](bug-2085-text-stays-where-only-a-follower-can-call.md): erased text stays on an anchor that only a follower can call (open).
 - [2086](bug-2086-a-later-disk-that-choose-missed-is-deleted-unread.md): a later disk that `choose` missed is deleted unread (open).
 - [2087](bug-2087-a-removal-was-shown-before-a-cell-knew.md): a removal was shown as finished before any cell knew of it.
+- [2160 and 2161](bug-2160-uneven-anchors-of-a-mixture.md): a mixture's anchors got uneven shares of peers and streams.

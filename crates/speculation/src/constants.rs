@@ -1,5 +1,5 @@
-//! Every number that shapes how an anchor schedules passes. Those for its use of peers are in
-//! `peers/constants.rs`.
+//! The numbers that shape how an anchor schedules passes. Those for its use of peers are in
+//! `peers/constants.rs`, and the cost model keeps its own.
 //!
 //! Each comment begins with where the number comes from:
 //!
