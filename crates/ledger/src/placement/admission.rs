@@ -86,9 +86,6 @@ impl Plan<'_> {
             Err(Refusal::Full { limit: Limit::KvCache | Limit::KvShare, .. }) if self.can_never_fit(request) => {
                 Err(too_many_choices("These choices together need more KV cache than one key may have. Ask for fewer, or set a lower max_tokens.".into()))
             }
-            Err(Refusal::Full { limit: Limit::Prefill, .. }) if !chosen.is_empty() && self.loads.reserved() == 0 => {
-                Err(too_many_choices("Each choice must read an echoed prompt again, and the last would wait too long. Ask for fewer.".into()))
-            }
             outcome => outcome.and(self.check_room_for_the_peak(request)).map(|()| chosen),
         }
     }
@@ -191,11 +188,9 @@ impl Plan<'_> {
                 None => anchor.holding,
             };
             let holding = others.with(stream);
-            // A choice starts with an earlier one on the same anchor, if they share their prefill.
-            let is_in_time = || {
-                (is_among(id, earlier) && echoed == 0)
-                    || self.starts_in_time(anchor, request.account, echoed)
-            };
+            // A choice starts with an earlier one on the same anchor, or waits only for that one's echo.
+            let is_in_time =
+                || is_among(id, earlier) || self.starts_in_time(anchor, request.account, echoed);
             (fits && is_in_time()).then(|| Offer {
                 anchor: id,
                 prefill,

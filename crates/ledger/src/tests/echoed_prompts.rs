@@ -36,8 +36,9 @@ fn a_prompt_that_has_begun_to_echo_still_holds_up_the_next() {
 }
 
 #[test]
-fn each_echoed_choice_must_be_able_to_start_in_time() {
-    let submit = |choices| Cluster::measured().submit(StreamRequest { choices, ..scored(0, 1) });
-    assert!(submit(9).is_ok());
-    assert!(matches!(submit(16), Err(Refusal::Invalid { field, .. }) if field == "n"));
+fn echoed_choices_may_wait_for_one_another_but_hold_up_later_requests() {
+    let mut cluster = Cluster::measured();
+    assert!(cluster.submit(StreamRequest { choices: 16, ..scored(0, 1) }).is_ok());
+    let refusal = cluster.submit(scored(100, 1)).unwrap_err();
+    assert!(matches!(refusal, Refusal::Full { limit: Limit::Prefill, .. }), "{refusal:?}");
 }

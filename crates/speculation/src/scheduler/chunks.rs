@@ -40,7 +40,7 @@ impl Scheduler {
         let tokens = tokens.min(self.largest_chunk(streams, &waiting, rest_of_pass));
         let tokens = tokens.min(self.paced_chunk(streams, &waiting).unwrap_or(usize::MAX));
         let tokens = match self.first_tokens.are_passes_too_long() {
-            true => prefill::with_any_short_remainder(&waiting, tokens),
+            true => prefill::with_any_short_remainder(&turns, tokens),
             false => tokens,
         };
         self.sampling.limit_first_tokens(&mut turns, streams, rest_of_pass);
