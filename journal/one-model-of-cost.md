@@ -60,6 +60,17 @@ Replayed with no calibration, the old model and the new one both gave context a 
 
 An error is the logarithm of a pass's time over what was expected.
 
+## Results
+The aim was that in the whole evening, with 15% of noise, the worst p99 of 24 fresh seeds is at most 1.04 times a steady machine's. **It was missed.**
+
+| build | seeds | mean p99, steady | worst, steady | mean p99, noisy | worst, noisy | that over the steady mean |
+|---|---|---|---|---|---|---|
+| the old rules | 101 to 124 | not run | not run | 298.8 | 317.7 | 1.087, by the next row's mean |
+| one model | 101 to 124 | 292.3 | 299.4 | 294.4 | 306.4 | 1.048 |
+| all of this page, and other changes to drafts and placement | 201 to 224 | 287.6 | 291.3 | 290.3 | 315.7 | 1.098 |
+
+In the last row, seed 203 took 316 ms, and the next worst took 299. We did not trace that seed. Noise now adds about 1% to the mean, and seeds differ by more than that on a steady machine.
+
 ## Which rules are left
 | rule | now |
 |---|---|
