@@ -29,7 +29,7 @@ const UNREST_A_BIAS: f32 = 0.7;
 /// The share of the unrest that lasts until the next pass.
 const UNREST_KEPT: f32 = 0.98;
 /// The unrest of a machine that seems steady.
-const LEAST_UNREST: f32 = 0.01;
+pub(super) const LEAST_UNREST: f32 = 0.01;
 
 /// What to learn from one pass.
 #[derive(Clone, Copy, Debug)]
@@ -39,14 +39,14 @@ pub(super) struct Lesson {
     /// The factor by which the machine's speed has just jumped, which is nearly always 1.
     pub(super) jump: f32,
     /// How far that speed may have drifted since the last pass, as a share of one pass's noise. It is also about
-    /// the share of this pass's error that is put down to drift.
-    pub(super) unrest: f32,
+    /// the share of this pass's error that is put down to drift. `None` for a pass that says nothing of drift.
+    pub(super) unrest: Option<f32>,
 }
 
 impl Lesson {
-    /// For a pass that shows no change in the machine's speed.
+    /// For an outlier, or a pass of a new kind. Its error is the fit's, however large, since drift is gradual.
     pub(super) fn at_face_value(time: Seconds) -> Self {
-        Self { time, jump: 1.0, unrest: LEAST_UNREST }
+        Self { time, jump: 1.0, unrest: None }
     }
 }
 
@@ -82,7 +82,7 @@ impl Surprises {
         self.overrun = self.overrun * (1.0 - NOISE_SMOOTHING);
         self.outliers.retain(|&earlier| side(earlier) == side(ratio));
         if side(ratio) == 0 {
-            return Lesson { time, jump: 1.0, unrest: self.track(ratio - 1.0, rate) };
+            return Lesson { time, jump: 1.0, unrest: Some(self.track(ratio - 1.0, rate)) };
         }
         self.outliers.push(ratio);
         let jump = self.jump().unwrap_or(1.0);
