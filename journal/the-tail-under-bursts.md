@@ -66,7 +66,7 @@ These are one anchor's third of `exam`. With no drafts it takes 62.8 / 213.6, an
 | urgency that grows faster for young streams, in place of the 24 tokens | 32.5 / 90.5 | 5,014 | 0.93 | no: it cost `peak` 1.3% |
 
 ## First tokens beside long prompts
-These are `trace-peak`, where the limit on the median TTFT is 275. The rows from the fifth on also have the weights' 24 tokens, and the last three have other changes to drafts from the same day.
+These are `trace-peak`, where the limit on the median TTFT is 275. The rows from the fourth on also have the weights' 24 tokens, and the last three have other changes to drafts from the same day. The fourth has a tail of 1.06.
 
 | rule | TPOT | speed-up at p99 | TTFT | the worse seed's share of the limit at p50 |
 |---|---|---|---|---|
@@ -98,6 +98,48 @@ But `peers_that_rush_short_replies_to_long_prompts_hardly_slow_the_others` faile
 So the tail stays at 1.1.
 
 ## Results
+### Real processes
+Five clusters ran side by side on a 32-vCPU AMD EPYC VM, with fresh seeds. Those with no drafts were release 0.4.0 and had five cores each, and the others had seven or eight. The host was busy in the first two rounds.
+No reply differed from `draftmesh generate`, and none was refused.
+
+    benchmark/bursts.py mixed 21 > mixed.csv
+    draftmesh bench trace --dataset library --replay mixed.csv --rate 23 --streams 2000 --seed 21 --arm no-peers,both
+    draftmesh bench trace-peak --seed 21 --arm no-peers,both
+
+| `mixed`, seed | no drafts | 0.4.0 | speed-up at p99 | paced | speed-up at p99 | TTFT with no drafts | TTFT, 0.4.0 | TTFT, paced |
+|---|---|---|---|---|---|---|---|---|
+| 21 | 55.5 / 104.5 | 29.4 / 80.5 | 1.30 | 29.1 / 81.4 | 1.28 | 152 / 447 / 1,696 | 157 / 426 / 1,718 | 160 / 429 / 1,876 |
+| 22 | 57.5 / 160.3 | 29.0 / 106.4 | 1.51 | 27.5 / 73.2 | 2.19 | 138 / 655 / 2,149 | 140 / 616 / 2,050 | 139 / 673 / 2,500 |
+| 23 | 51.9 / 126.7 | 25.2 / 70.5 | 1.80 | 24.5 / 62.9 | 2.01 | 120 / 517 / 1,570 | 119 / 482 / 1,620 | 118 / 484 / 1,643 |
+
+**The median speed-up went from 1.51 to 2.01, within the rule on first tokens, but one seed gained nothing and misses the aim of 1.6.** We did not trace that run.
+
+| `trace-peak`, seed | no drafts | the default | speed-up at p99 | TTFT with no drafts | TTFT, the default |
+|---|---|---|---|---|---|
+| 21 | 95.3 / 108.0 | 75.7 / 84.9 | 1.27 | 221 / 424 / 724 | 280 / 496 / 839 |
+| 22 | 94.5 / 113.3 | 74.6 / 84.7 | 1.34 | 223 / 454 / 793 | 286 / 542 / 965 |
+| 23 | 94.9 / 113.6 | 75.3 / 84.4 | 1.35 | 201 / 447 / 848 | 274 / 497 / 912 |
+
+**These runs keep the rule, but do not show that bug 1570 is gone.** Their arm with no drafts had only five cores, and its median TTFT was later than the 185 ms of the release's run, which raises the limit.
+The default's 274 to 286 ms are no better than the 282 that it took then, on another machine. Release 0.4.0's default did not run beside them.
+
+### Rehearsals that were not tuned to
+These have seeds 11, 12 and 13. "Before" is the same build with the new rules off.
+
+| shape | no drafts | before | speed-ups at p99 | after | speed-ups at p99 | the worst TTFT at p99, as a share of its limit |
+|---|---|---|---|---|---|---|
+| `mixed` | 64.7 / 186.3 | 30.6 / 96.1 | 1.57, 1.97, 2.10 | 31.0 / 71.6 | 1.86, 2.80, 2.88 | 0.91 before, **1.09** after |
+| `lookups` | 76.5 / 119.7 | 29.5 / 54.5 | 1.93, 2.41, 2.32 | 29.7 / 52.2 | 2.10, 2.41, 2.39 | 0.90 before, 0.97 after |
+
+**Seed 11 of `mixed` breaks the rule on first tokens, so its 1.86 does not count.** Its TTFT at p99 was 1,640 ms, against 1,363 before and 1,222 with no drafts. Drafts had already made it 12% later, and pacing does not see that delay. The worst of 20 prompts is also a noisy figure.
+
+In the slowest 1% of `mixed`, prefill took 157 ms a token with no drafts, 87 before and 58 after. Decoding took 45, 16 and 16, and verifying 3 to 4. So prefill is still three quarters of their wait, and the rule on first tokens is what stands in the way.
+
+### What was not done
+- `peak` does not reach 1.45. In two rehearsals of an earlier form of these rules it gained 1.39 and 1.40. Its anchors were within about 3% of one another in most 5 s windows, so placement has little to give there.
+  Its slowest replies were either of 40 to 90 tokens, behind prompts of 300 to 1,500, or long ones at 1.09 times the median.
+- The final rules were not compared before and after on `peak`, `experts`, `sibling`, `quiet` or the evening. Promise 4 was compared over 16 seeds on one load only, and otherwise by its tests' own seeds.
+- No stream is moved, and the choice of an anchor is unchanged.
 
 ## Wrong guesses
 - That the slowest replies in a burst have no peer yet. They had as many tokens a pass as the typical reply.
