@@ -705,7 +705,6 @@ fn after_a_minute_peers_that_add_nothing_to_own_drafts_read_one_chat_in_fifty() 
     }
 }
 
-/// Bug 1570.
 #[test]
 fn drafts_delay_the_first_tokens_of_long_prompts_at_the_peak_no_more_than_the_benchmark_allows() {
     let ttft_ms = |outcome: Outcome| {

@@ -56,7 +56,7 @@ impl Scheduler {
         prefill::most_tokens(waiting, (longest / self.cost.prefill_token()).ceil() as usize)
     }
 
-    /// The most that a pass prefills beside drafts, [for the sake](super::first_tokens) of the replies that are
+    /// The most that a pass prefills in a burst, [for the sake](super::first_tokens) of the replies that are
     /// running. Streams that have moved here are not held back.
     fn paced_chunk(&self, streams: &Streams, waiting: &Waiting) -> Option<usize> {
         if !streams.values().any(Stream::is_decoding)
@@ -69,7 +69,7 @@ impl Scheduler {
             let chunk = prefill::chunk(waiting, rest_of_pass / token);
             token * chunk.min(self.largest_chunk(streams, waiting, rest_of_pass)) as f32
         })?;
-        // A small backlog is not paced, and nor is a CPU's, whose chunks are no longer than the rest of a pass.
+        // A CPU's prefill is not paced, since its chunks are no longer than the rest of a pass.
         Some((most.max(self.usual.decoding * tokens_each) / token) as usize)
     }
 

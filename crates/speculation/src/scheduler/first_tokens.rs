@@ -57,7 +57,7 @@ impl FirstTokens {
         self.burst = (backlog > BURST_BACKLOG).then(|| self.burst.unwrap_or_default());
     }
 
-    /// The most that the next pass should spend on prompts, if streams usually gain `tokens_each` in a
+    /// The most that the next pass should spend on a burst's prompts, if streams usually gain `tokens_each` in a
     /// pass. `undrafted` gives what an anchor with no drafts would spend, from the rest of its pass.
     ///
     /// There is no such limit once a burst has turned out to be a lasting overload, which needs all the
@@ -67,7 +67,7 @@ impl FirstTokens {
         tokens_each: f32,
         undrafted: impl FnOnce(Seconds) -> Seconds,
     ) -> Option<Seconds> {
-        if self.burst.is_some_and(|lasted| lasted >= LONGEST_BURST) || tokens_each <= 1.0 {
+        if self.burst.is_none_or(|lasted| lasted >= LONGEST_BURST) || tokens_each <= 1.0 {
             return None;
         }
         let Parts { decoding, plain, .. } = self.latest;

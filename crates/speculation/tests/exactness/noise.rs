@@ -257,3 +257,16 @@ fn caution_leaves_a_lone_stream_its_gain() {
     let mean = times.sum::<f64>() / 6.0;
     assert!(mean < 0.52, "{mean} of the time with no peers");
 }
+
+/// Bug 2170.
+#[test]
+#[should_panic(expected = "great noise hid the cost of drafts")]
+fn own_drafts_that_turn_costly_keep_the_limit_where_passes_vary_by_a_third() {
+    for (seed, peers) in (6..=255).flat_map(|seed| [(seed, 0), (seed, 4)]) {
+        let anchor = Anchor::new(Policy::default(), 8192, peers).with_draft_model(0.5);
+        let mut rehearsal = Rehearsal { noise: 0.3, ..before_dear_drafts(anchor, seed, 16) };
+        rehearsal.wave(4, quiet_seconds, 0.9);
+        let is_kept = rehearsal.replies.into_values().all(|(taken, plain)| taken < 1.2 * plain);
+        assert!(is_kept, "great noise hid the cost of drafts, with seed {seed}");
+    }
+}
