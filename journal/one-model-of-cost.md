@@ -84,7 +84,14 @@ In the last row, seed 203 took 316 ms, and the next worst took 299. We did not t
 
 ## What failed
 - **Making a long pass say less about the drift by shrinking its regressor.** The fit and the factor then no longer cancelled, and seven slow passes made the model predict 15% *less*. A long pass now has less weight as a whole.
-- **Leaving the drift out of outliers' rows.** The fit rose and the factor fell to make up for it. With costly drafts, 9 waves of 80 then broke promise 4, and one took 5.5 times as long.
+- **Leaving the drift out of outliers' rows.** The fit rose and the factor fell to make up for it. With costly drafts, 9 waves of 80 then broke promise 4, and one took 5.5 times as long. That was an early version, and [the same change was made later](#outliers-are-not-drift).
+
+## Outliers are not drift
+With the other changes merged, a test of costly drafts failed at 1.28, and over 8 seeds of 100 reached 1.4 to 1.5. One slow pass of a new size had raised the factor for the machine's speed from 1.07 to 7.4.
+Drafts that cost ten times too much then looked ordinary. Leaving the drift out of only such passes' rows still left five seeds over 1.2. Leaving it out of every outlier's row left none, and the worst was 1.09.
+
+Pacing prefill outside bursts had made that worse, and was removed for another reason. We then ran ten cases of costly drafts and of machines that slow three or five times, over 80 fresh seeds each.
+With the drift in outliers' rows, one wave of 800 passed the limit, at 1.204. Without it none did, and the worst was 1.15.
 
 ## A token's price by its context
 A prompt's token or a draft token now pays for each cached token that it sees beyond the first 1,024 ([bug 1770](bugs/bug-1770-a-token-has-one-price-at-any-position.md)). Ordinary chats have no such term, so their fit is as it was, and it cannot be confused with their drafts.

@@ -83,6 +83,9 @@ These are `trace-peak`, where the limit on the median TTFT is 275. The rows from
 Rests in every pass with a prompt took the median of `exam`'s third from 31.7 to 36.6. In a burst the number of passes is set by prefill, so a rest is a token lost. That is why they wait until passes are 1.35 times as long as with no drafts, and 35 ms longer.
 Charging drafts 1.4 times the prefill that they bring also cured TTFT, on one anchor, but cost 8% at p99.
 
+**Pacing outside bursts was later taken out again.** With the other changes merged, it failed the test of first tokens: on one anchor, their p99 was 1,942 ms against a limit of 1,500.
+Pacing only bursts gave 1,291, no pacing 1,123, and a delay of 8% everywhere 1,406. The results below still paced every backlog. [The table for the whole work](where-the-time-goes-in-0.5.md) has later runs.
+
 ## A nearer tail
 Streams count as behind from 1.1 times the typical TPOT. With 1.06, `experts` gained 2% at p99 and `trace-peak` up to 1%, in two seeds, and `peak` nothing.
 But `peers_that_rush_short_replies_to_long_prompts_hardly_slow_the_others` failed. These are its slowdowns over 16 seeds, where promise 4 allows 1.2.
