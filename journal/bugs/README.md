@@ -902,5 +902,6 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [2086](bug-2086-a-later-disk-that-choose-missed-is-deleted-unread.md): a later disk that `choose` missed is deleted unread (open).
 - [2087](bug-2087-a-removal-was-shown-before-a-cell-knew.md): a removal was shown as finished before any cell knew of it.
 - [2160 and 2161](bug-2160-uneven-anchors-of-a-mixture.md): a mixture's anchors got uneven shares of peers and streams.
+- [2162](bug-2162-the-new-cost-model-ran-away.md): the new cost model could run away.
 - [2170 and 2171](bug-2170-great-noise-hides-costly-drafts.md): on a very noisy machine, drafts can pass the limit of 1.2 (open).
 - [2172](bug-1771-echo-is-admitted-as-plain-prefill.md#bug-2172-the-first-fix-refused-requests-that-040-answers): the first fix of 1771 refused requests that 0.4.0 answers.

@@ -70,7 +70,7 @@ impl Scheduler {
             token * chunk.min(self.largest_chunk(streams, waiting, rest_of_pass)) as f32
         })?;
         // A CPU's prefill is not paced, since its chunks are no longer than the rest of a pass.
-        Some((most.max(self.usual.decoding * tokens_each) / token) as usize)
+        Some((most.max(self.usual.decoding * tokens_each) / token).max(1.0) as usize)
     }
 
     /// Notes how much prefill could go on now.

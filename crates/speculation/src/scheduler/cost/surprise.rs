@@ -86,7 +86,8 @@ impl Surprises {
         }
         self.outliers.push(ratio);
         let jump = self.jump().unwrap_or(1.0);
-        let most = expected * jump * OUTLIER + Seconds(0.001) + self.overrun;
+        let expected = expected * jump;
+        let most = expected * OUTLIER + Seconds(0.001) + self.overrun;
         // If passes overrun again and again the fit is too low, so each time lets the next count for more.
         if time > most && self.outliers.len() <= 1 {
             self.overrun = (most - expected) * 2.0;
