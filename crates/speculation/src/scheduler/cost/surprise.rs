@@ -41,12 +41,14 @@ pub(super) struct Lesson {
     /// How far that speed may have drifted since the last pass, as a share of one pass's noise. It is also about
     /// the share of this pass's error that is put down to drift. `None` for a pass that says nothing of drift.
     pub(super) unrest: Option<f32>,
+    /// It is an outlier by being slow. Such an error is not noise, so it counts in full however long the pass.
+    pub(super) has_overrun: bool,
 }
 
 impl Lesson {
     /// For an outlier, or a pass of a new kind. Its error is the fit's, however large, since drift is gradual.
     pub(super) fn at_face_value(time: Seconds) -> Self {
-        Self { time, jump: 1.0, unrest: None }
+        Self { time, jump: 1.0, unrest: None, has_overrun: false }
     }
 }
 
@@ -82,7 +84,8 @@ impl Surprises {
         self.overrun = self.overrun * (1.0 - NOISE_SMOOTHING);
         self.outliers.retain(|&earlier| side(earlier) == side(ratio));
         if side(ratio) == 0 {
-            return Lesson { time, jump: 1.0, unrest: Some(self.track(ratio - 1.0, rate)) };
+            let unrest = Some(self.track(ratio - 1.0, rate));
+            return Lesson { unrest, ..Lesson::at_face_value(time) };
         }
         self.outliers.push(ratio);
         let jump = self.jump().unwrap_or(1.0);
@@ -92,7 +95,11 @@ impl Surprises {
         if time > most && self.outliers.len() <= 1 {
             self.overrun = (most - expected) * 2.0;
         }
-        Lesson { jump, ..Lesson::at_face_value(time.min(most)) }
+        Lesson {
+            jump,
+            has_overrun: time > expected * OUTLIER,
+            ..Lesson::at_face_value(time.min(most))
+        }
     }
 
     /// Takes in an ordinary `error`, and returns the unrest. This is Trigg's tracking signal, with a memory.
