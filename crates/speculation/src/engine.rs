@@ -391,7 +391,8 @@ impl Engine {
     /// since the engine does not time them.
     pub fn load(&self) -> LoadReport {
         let waiting = self.streams.values().filter(|stream| !stream.is_decoding());
-        let backlog: usize = waiting.map(|it| self.scheduler.prefill_left(it, &self.cache)).sum();
+        let each = waiting.map(|it| self.scheduler.prefill_left(it, &self.cache));
+        let backlog = each.fold(0, usize::saturating_add);
         let (prefill_backlog_tokens, speed_up) =
             (backlog.min(u32::MAX as usize) as u32, self.speed_up);
         LoadReport { prefill_backlog_tokens, speed_up, ..self.scheduler.speeds() }

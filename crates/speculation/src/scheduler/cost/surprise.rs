@@ -7,7 +7,7 @@
 use crate::seconds::Seconds;
 
 /// A pass is an outlier if it takes this many times longer or shorter than was expected.
-const OUTLIER: f32 = 1.5;
+pub(super) const OUTLIER: f32 = 1.5;
 /// This many outliers in a row, all on one side, show that the machine's speed has jumped.
 const LASTING_PASSES: usize = 8;
 /// If they are further out than this many times, the fit is wrong and the machine is not to blame.

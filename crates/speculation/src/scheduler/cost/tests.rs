@@ -43,7 +43,10 @@ fn a_fit_that_expects_passes_to_take_no_time_is_not_taken_for_a_slower_machine()
     let shape = |pass| PassShape { tokens: 300 + pass % 100, ..PassShape::ONE_TOKEN };
     let mut cost = fitted(shape, |it| 1e-3 * (it.tokens - 250) as f32);
     assert_eq!(cost.time(PassShape::ONE_TOKEN), Seconds::ZERO);
-    assert!((0..100).all(|_| cost.surprises.explain(Seconds(0.01), Seconds::ZERO).jump == 1.0));
+    for _ in 0..100 {
+        cost.jumps += f64::from(cost.surprises.explain(Seconds(0.01), Seconds::ZERO).jump).ln();
+    }
+    cost.solve(1.0);
     assert_near(cost.prefill_token().0, 1e-3);
 }
 
