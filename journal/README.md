@@ -201,6 +201,7 @@ The other entries follow by topic, and those whose design has been superseded sa
 - [check-of-documents-downloads-and-levels.md](check-of-documents-downloads-and-levels.md): an independent check of pending levels, truncation, documents, `echo`, downloads and sessions.
 - [check-of-release-0.4.md](check-of-release-0.4.md): the independent check of release 0.4, with its upgrades from 0.3, the browser, PDF files and reranking.
 - [check-of-the-fixes-since-0.4.md](check-of-the-fixes-since-0.4.md): independent checks of the first fixes after release 0.4, and the leads that they left.
+- [check-of-the-new-scheduler.md](check-of-the-new-scheduler.md): an independent check of the new model of cost, pacing and placement, and promise 4 over fresh seeds.
 - [chaos.md](chaos.md): faults injected into real processes, and what their clients saw.
 - [fault-coverage.md](fault-coverage.md): partial failures, dead anchors, retired machines and mixed versions.
 - [crowded-cores.md](crowded-cores.md): why some end-to-end tests failed on a very busy machine.
