@@ -86,6 +86,9 @@ Charging drafts 1.4 times the prefill that they bring also cured TTFT, on one an
 **Pacing outside bursts was later taken out again.** With the other changes merged, it failed the test of first tokens: on one anchor, their p99 was 1,942 ms against a limit of 1,500.
 Pacing only bursts gave 1,291, no pacing 1,123, and a delay of 8% everywhere 1,406. The results below still paced every backlog. [The table for the whole work](where-the-time-goes-in-0.5.md) has later runs.
 
+**Judging slowness 24 tokens ahead was taken back too.** It failed the test that peers shorten the slowest replies of 8 to 400 tokens, timed from the request. Peers gained 0.97 and 1.05 in two seeds, and 1.04 and 1.08 with 64 tokens.
+That is little more than the seeds' noise, but the change had gained only 5% in one shape of burst. All the timed runs still had it.
+
 ## A nearer tail
 Streams count as behind from 1.1 times the typical TPOT. With 1.06, `experts` gained 2% at p99 and `trace-peak` up to 1%, in two seeds, and `peak` nothing.
 But `peers_that_rush_short_replies_to_long_prompts_hardly_slow_the_others` failed. These are its slowdowns over 16 seeds, where promise 4 allows 1.2.

@@ -19,11 +19,8 @@ pub(crate) mod passes {
     /// Chosen. The same for an average of one stream, which must soon show that its peer has stopped.
     pub(crate) const STREAM_SMOOTHING: f32 = 0.2;
     /// Chosen. No one knows when a reply will end, so each is treated as if it had this many tokens
-    /// to go.
+    /// to go. A small figure protects short replies, whose TPOT suffers most from a delay.
     pub(crate) const HORIZON_TOKENS: f32 = 64.0;
-    /// Chosen in rehearsals. A stream's slowness is judged as if it had only this many to go, since the
-    /// slowest replies are mostly short ones, which have no time to make up for a delay.
-    pub(crate) const SHORT_REPLY_TOKENS: f32 = 24.0;
     /// Chosen in rehearsals. A stream is behind if its TPOT is more than that of this share of the streams.
     pub(crate) const TAIL_QUANTILE: f32 = 0.9;
     /// Chosen in rehearsals. That TPOT is taken to be at least this many times the typical one.
