@@ -593,9 +593,8 @@ fn streams_that_rest_beside_long_prompts_pause_for_under_a_second() {
     assert!(outcome.longest_gap < Duration::from_secs(1), "{:?}", outcome.longest_gap);
 }
 
-/// Bug 1768. These prompts have no system prompt.
+/// These prompts have no system prompt.
 #[test]
-#[should_panic(expected = "no chat was counted")]
 fn the_chats_that_peers_read_are_counted_whatever_their_prompts() {
     let (dataset, max_reply_tokens) =
         (Some(Dataset::Around { prompt: 100, reply: 100 }), Some(100));
@@ -603,6 +602,10 @@ fn the_chats_that_peers_read_are_counted_whatever_their_prompts() {
     let outcome = with_fleet("pilot", &Rehearsal { requests, ..alone(1, 5) }).run();
     assert!(outcome.counts.draft_accepted > 0, "the peer never drafted");
     assert!(outcome.chats_read[0] > 0, "no chat was counted, although the peer drafted for some");
+
+    let private = Requests { private_share: 1.0, ..requests };
+    let outcome = with_fleet("small", &Rehearsal { requests: private, ..alone(1, 5) }).run();
+    assert!(outcome.chats_read.iter().all(|&chats| chats == 0), "probes were counted as chats");
 }
 
 /// Bug 1772.
@@ -685,22 +688,24 @@ fn third_of_the_peak(mut peers: Fleet, streams: usize) -> Rehearsal {
     Rehearsal { anchors: 1, fleet: Some(peers), policy: Policy::default(), ..alone(133, streams) }
 }
 
-/// Bug 1420.
 #[test]
-#[should_panic(expected = "the cap came on late")]
 fn after_a_minute_peers_that_add_nothing_to_own_drafts_read_one_chat_in_fifty() {
-    let sibling = third_of_the_peak(fleet("fleet-600-sibling"), 300);
-    let (own_drafts, both) = (Rehearsal { fleet: None, ..sibling.clone() }.run(), sibling.run());
-    let [speed_up, _] = speed_ups(&own_drafts, &both);
-    assert!(speed_up < 1.03, "these peers are useful, and gain {speed_up:.3}");
-    let early = both.arrivals.iter().filter(|it| it.as_secs() < 60).count() as u64;
-    let (read, allowed) = (both.chats_read[0], early + (both.chats - early) / 50);
-    assert!(read <= allowed, "the cap came on late, so peers read {read} chats and not {allowed}");
+    for seed in 1..=4 {
+        let sibling = Rehearsal { seed, ..third_of_the_peak(fleet("fleet-600-sibling"), 300) };
+        let (own_drafts, both) =
+            (Rehearsal { fleet: None, ..sibling.clone() }.run(), sibling.run());
+        let [speed_up, _] = speed_ups(&own_drafts, &both);
+        assert!(speed_up < 1.03, "these peers are useful, and gain {speed_up:.3}");
+        let early = both.arrivals.iter().filter(|it| it.as_secs() < 60).count() as u64;
+        let (read, allowed) = (both.chats_read[0], early + (both.chats - early) / 50);
+        assert!(
+            read <= allowed,
+            "the cap came on late, so peers read {read} chats and not {allowed}"
+        );
+    }
 }
 
-/// Bug 1570.
 #[test]
-#[should_panic(expected = "first tokens came too late")]
 fn drafts_delay_the_first_tokens_of_long_prompts_at_the_peak_no_more_than_the_benchmark_allows() {
     let ttft_ms = |outcome: Outcome| {
         [0.5, 0.9, 0.99].map(|share| outcome.quantile(share, |it| Some(it.ttft_ms)))

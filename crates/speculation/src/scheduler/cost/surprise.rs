@@ -7,7 +7,7 @@
 use crate::seconds::Seconds;
 
 /// A pass is an outlier if it takes this many times longer or shorter than was expected.
-const OUTLIER: f32 = 1.5;
+pub(super) const OUTLIER: f32 = 1.5;
 /// This many outliers in a row, all on one side, show that the machine's speed has jumped.
 const LASTING_PASSES: usize = 8;
 /// If they are further out than this many times, the fit is wrong and the machine is not to blame.
@@ -29,7 +29,7 @@ const UNREST_A_BIAS: f32 = 0.7;
 /// The share of the unrest that lasts until the next pass.
 const UNREST_KEPT: f32 = 0.98;
 /// The unrest of a machine that seems steady.
-const LEAST_UNREST: f32 = 0.01;
+pub(super) const LEAST_UNREST: f32 = 0.01;
 
 /// What to learn from one pass.
 #[derive(Clone, Copy, Debug)]
@@ -39,14 +39,16 @@ pub(super) struct Lesson {
     /// The factor by which the machine's speed has just jumped, which is nearly always 1.
     pub(super) jump: f32,
     /// How far that speed may have drifted since the last pass, as a share of one pass's noise. It is also about
-    /// the share of this pass's error that is put down to drift.
-    pub(super) unrest: f32,
+    /// the share of this pass's error that is put down to drift. `None` for a pass that says nothing of drift.
+    pub(super) unrest: Option<f32>,
+    /// It is an outlier by being slow. Such an error is not noise, so it counts in full however long the pass.
+    pub(super) has_overrun: bool,
 }
 
 impl Lesson {
-    /// For a pass that shows no change in the machine's speed.
+    /// For an outlier, or a pass of a new kind. Its error is the fit's, however large, since drift is gradual.
     pub(super) fn at_face_value(time: Seconds) -> Self {
-        Self { time, jump: 1.0, unrest: LEAST_UNREST }
+        Self { time, jump: 1.0, unrest: None, has_overrun: false }
     }
 }
 
@@ -82,16 +84,22 @@ impl Surprises {
         self.overrun = self.overrun * (1.0 - NOISE_SMOOTHING);
         self.outliers.retain(|&earlier| side(earlier) == side(ratio));
         if side(ratio) == 0 {
-            return Lesson { time, jump: 1.0, unrest: self.track(ratio - 1.0, rate) };
+            let unrest = Some(self.track(ratio - 1.0, rate));
+            return Lesson { unrest, ..Lesson::at_face_value(time) };
         }
         self.outliers.push(ratio);
         let jump = self.jump().unwrap_or(1.0);
-        let most = expected * jump * OUTLIER + Seconds(0.001) + self.overrun;
+        let expected = expected * jump;
+        let most = expected * OUTLIER + Seconds(0.001) + self.overrun;
         // If passes overrun again and again the fit is too low, so each time lets the next count for more.
         if time > most && self.outliers.len() <= 1 {
             self.overrun = (most - expected) * 2.0;
         }
-        Lesson { jump, ..Lesson::at_face_value(time.min(most)) }
+        Lesson {
+            jump,
+            has_overrun: time > expected * OUTLIER,
+            ..Lesson::at_face_value(time.min(most))
+        }
     }
 
     /// Takes in an ordinary `error`, and returns the unrest. This is Trigg's tracking signal, with a memory.
