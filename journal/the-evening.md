@@ -52,7 +52,7 @@ We kept the last. A remainder needs a pass of its own only if no other prompt wa
 The builds differ by little more than the seeds do, so **the test passes partly by the luck of its seed**, as it did before. That is bug 1571, whose test has a seed that fails.
 
 ## The results
-[The manual](../docs/real-benchmark.md#the-results) has every trial. These are the medians of the three ratios, each of which compares a set of anchors with itself.
+[The manual](../docs/real-benchmark.md#the-results) has every trial on one anchor. These are the medians of the three ratios, each of which compares a set of anchors with itself.
 
 | load | aim at p50 | measured | aim at p99 | measured | aim over own drafts | measured |
 |---|---|---|---|---|---|---|
@@ -61,7 +61,17 @@ The builds differ by little more than the seeds do, so **the test passes partly 
 | the mixture, 16 streams | 1.5 | **1.31** | 1.35 | **1.29** | 1.1 | 1.13 |
 | the evening, 32 streams an anchor | 1.5 | **1.23** | 1.35 | **1.25** | 1.1 | 1.20 |
 
-Bold figures miss their aims. The mixture's [ceiling](peers-beside-a-mixture.md#the-ceiling) is about 1.45, and nine tenths of its gain is missed too. One anchor with 32 streams was not timed again by itself.
+These are the evening's trials, with the TPOT at p50. The manual now has [those of release 0.5](the-evening-in-0.5.md).
+
+| anchors | no drafts, ms | own drafts, ms | both, ms | speed-up from both | the same at p99 | speed-up over own drafts |
+|---|---|---|---|---|---|---|
+| the first set | 383 | 353 | 294 | 1.30 | 1.14 | 1.20 |
+| the second | 331 | 308 | 269 | 1.23 | 1.27 | 1.14 |
+| the third | 358 | 449 | 304 | 1.18 | 1.25 | 1.48 |
+
+The leading anchor of the second set then lost its power. Every reply went on, and the longest pause was 1.6 s.
+
+Bold figures in the first table miss their aims. The mixture's [ceiling](peers-beside-a-mixture.md#the-ceiling) is about 1.45, and nine tenths of its gain is missed too. One anchor with 32 streams was not timed again by itself.
 
 `bench-real --from` divides the arms' medians instead, which gives 2.52, 1.95, 1.58 and 1.22 at p50. We publish the ratios within a set, since the sets differ. Each phase had its own seed, so the arms on one set had different questions.
 The arm with peers alone did not run. The evening's first phase measured about 310 replies a trial, and the other two about 230.
