@@ -56,7 +56,7 @@ No request was refused and no stream broke. All 83 replies that were compared wi
 Half of the liars began with an honest minute. Every peer was replaced once in ten minutes, and half of those that left were killed with no goodbye. Peers had the drafter's file from the start, and did not fetch it.
 
 ### The loss of an anchor
-After the third set's last trial, its 96 clients started again, and the leading anchor lost its power about 8 s after the last of them had its first token. It was running 37 streams.
+After the third set's last trial, its 96 clients started again, and the leading anchor lost its power about 8 s after the last of them had its first token. It was running 30 streams.
 No stream broke and no request was refused. The other two anchors took all the clients and all 144 peers, at a TPOT of 383 ms at p50.
 The longest pause was 3.3 s, where release 0.4 had 1.6 s on its quicker machines. We did not find what that pause waited for. The small rehearsal, which had 0.4's kernels and scheduler, paused for 3.4 s.
 
