@@ -84,7 +84,7 @@ The other entries follow by topic, and those whose design has been superseded sa
 - [real-peers-under-load.md](real-peers-under-load.md): the most that drafts can gain on a CPU, why honest peers were quarantined, and a whole evening with a real model.
 - [tracing-real-peers.md](tracing-real-peers.md): why drafts stopped at 128 streams, three causes of wrong quarantines, and the cures for preempted threads that failed.
 - [the-evening.md](the-evening.md): what real peers gain on the release, on three anchors with liars and a failover, and where the rest of the time goes.
-- [the-evening-in-0.5.md](the-evening-in-0.5.md): the evening with real peers again, taking turns with release 0.4.0 on the same machines.
+- [the-evening-in-0.5.md](the-evening-in-0.5.md): real peers beside release 0.4.0 on the same anchors, and why drafts gain little where arithmetic is the limit.
 - [the-ceiling.md](the-ceiling.md): why even free drafts miss the evening's ceiling, wider trees, and the choices of drafts that gained nothing.
 - [peers-beside-a-mixture.md](peers-beside-a-mixture.md): what real peers gain beside a mixture of 30B, and how a machine's drift priced drafts out of its passes.
 

@@ -18,7 +18,7 @@ In rehearsals the median fell from 300 ms to 258. Three runs of real processes k
 About 1% of the median TPOT in `trace-peak`, and nothing at its p99.
 
 ## Bug 1654 is still open
-With real peers, the p99 of TTFT was 1.22 to 1.30 times that with no drafts, where 1.2 is allowed. On a CPU a long prompt takes several passes, whose chunks are already as large as a failover allows, so the cause there is not this one. We did not measure it again.
+With real peers, the p99 of TTFT was 1.22 to 1.30 times that with no drafts, where 1.2 is allowed. On a CPU a long prompt takes several passes, whose chunks are already as large as a failover allows, so the cause there is not this one. In [the next evening](../the-evening-in-0.5.md), one round of three reached 1.55.
 
 ## Test
 `drafts_delay_the_first_tokens_of_long_prompts_at_the_peak_no_more_than_the_benchmark_allows` rehearses one anchor's third of the scenario, and checks the limits at p50, p90 and p99.
