@@ -189,7 +189,7 @@ Times are in ms. TPOT is at p50 / p99, and TTFT at p50 / p90 / p99.
 
 We first ran the builds in turn, 0.4.0 first, with seeds 517767 to 517769. That VM's host was crowded, and its processors spent 7 to 43% of each run waiting for the host's. In the runs above they spent under 1%.
 In the first two rounds, every arm with peers broke the rule that the fleet keeps its time, and 0.4.0's first arm with no peers was too slow. No output differed.
-The crowding eased from each run to the next, which favours the build that ran second. So these figures are no evidence of a gain.
+In every pair, the build that ran second was less crowded. So these figures are no evidence of a gain.
 
 | TPOT, ms at p50 / p99 | 0.4.0 | 3cfc37e1 |
 |---|---|---|
