@@ -22,4 +22,5 @@ With real peers, the p99 of TTFT was 1.22 to 1.30 times that with no drafts, whe
 
 ## Test
 `drafts_delay_the_first_tokens_of_long_prompts_at_the_peak_no_more_than_the_benchmark_allows` rehearses one anchor's third of the scenario, and checks the limits at p50, p90 and p99.
+**It is still expected to fail, so the bug is open.** The median and the p90 are now well within their limits. But the p99 moves between 1,100 and 1,900 ms with small changes elsewhere, and is 1,503 ms against a limit of 1,500.
 After this change it was at the edge. It passed in one build, and in the next its p99 was 1,547 ms against 1,500, with the median well within its limit. A lone anchor cannot spread long prompts, and pacing delays them further.
