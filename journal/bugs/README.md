@@ -906,3 +906,4 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [2170 and 2171](bug-2170-great-noise-hides-costly-drafts.md): on a very noisy machine, drafts can pass the limit of 1.2 (open).
 - [2172](bug-1771-echo-is-admitted-as-plain-prefill.md#bug-2172-the-first-fix-refused-requests-that-040-answers): the first fix of 1771 refused requests that 0.4.0 answers.
 - [2173 to 2176](bug-2175-a-prompts-price-runs-away.md): faults of the new model of cost and of pacing (2175 is open).
+- [2163](bug-2163-a-new-request-gets-410-across-cells.md): a new request can get 410 in a service of several cells (open).
