@@ -8,4 +8,4 @@ It is open. The simulation found it, once changes to the scheduler had moved its
 
 **Cause.** It has not been traced. The seed passed at 9f8458f1, and other changes to timing may hide it again, so replay it at the commit that added this file.
 
-**Test.** `no_new_request_gets_410_across_cells` runs that seed, and is expected to fail. `every_promise_holds_across_cells` judges its other 23 seeds, and must take this one back when the bug is fixed.
+**Test.** `no_new_request_gets_410_across_cells` runs that seed, and is expected to fail by that one request. Any further violation fails it in earnest. `every_promise_holds_across_cells` judges its other 23 seeds, and must take this one back when the bug is fixed.

@@ -49,6 +49,8 @@ pub struct Outcome {
     pub evidence: Evidence,
     /// The first promise to be broken.
     pub violation: Option<Violation>,
+    /// How many times any promise was broken.
+    pub violations: usize,
 }
 
 impl Outcome {
@@ -75,8 +77,9 @@ fn run(seed: u64) -> Outcome {
     let expected = |chat: &Chat| Some((chat.number, generate(&chat.seeded_body()?, chat.model())));
     let report = check(&history, &history.chats.iter().filter_map(expected).collect());
     evidence.extend(report.evidence);
+    let violations = report.violations.len();
     let violation = report.violations.into_iter().min_by_key(|violation| violation.at);
-    Outcome { seed, history: lines, evidence, violation }
+    Outcome { seed, history: lines, evidence, violation, violations }
 }
 
 /// What `draftmesh generate` would say.

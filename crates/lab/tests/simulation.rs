@@ -134,9 +134,13 @@ const SEED_WITH_A_FALSE_410: u64 = CELL_SEEDS.start + 14;
 
 /// Bug 2163.
 #[test]
-#[should_panic(expected = "a good request was refused; status Some(410)")]
+#[should_panic(
+    expected = "chat 68 (Page) on gateway 1, after None: a good request was refused; status Some(410)"
+)]
 fn no_new_request_gets_410_across_cells() {
     let outcome = &outcomes(SEED_WITH_A_FALSE_410..SEED_WITH_A_FALSE_410 + 1)[0];
+    // This failure is not the expected one, so the rest of the run is judged as any other seed's is.
+    assert!(outcome.violations <= 1, "promises were broken {} times", outcome.violations);
     assert!(outcome.violation.is_none(), "{outcome}");
 }
 
